@@ -10,6 +10,8 @@ namespace {
 
 // Keeps deadlines from overflowing, and timeouts within the 32 bits of `timeout_ms`.
 constexpr std::chrono::milliseconds kMaxTimeout = std::chrono::hours(24 * 30);
+// A writer of any route uses some nodes only every few minutes.
+constexpr Duration kIdleTimeout = std::chrono::minutes(10);
 
 }  // namespace
 
@@ -22,6 +24,7 @@ Context::Context(Runtime& runtime, const ClientOptions& options)
       timeout(ClampTimeout(options.timeout)),
       transport(
           Transport::Create(runtime, {.max_outbound_connections = options.max_connections,
+                                      .idle_timeout = kIdleTimeout,
                                       .adopts_cluster_id = !ClusterBinding::NeedsVote(options)})),
       binding(runtime, *transport, options),
       health(runtime),

@@ -15,7 +15,7 @@ namespace {
 
 constexpr int kParallelPingCount = 3;
 constexpr std::size_t kMaxResolvedAddresses = 32;  // Each name takes a thread.
-constexpr Duration kMaxConfirmationDelay = std::chrono::milliseconds(250);
+constexpr Duration kConfirmationDelay = std::chrono::milliseconds(250);
 constexpr Duration kMaxPingTimeout = std::chrono::seconds(3);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr char kClusterIdAdvice[] =
@@ -95,13 +95,21 @@ void ClusterBinding::ScheduleExpiry() {
 
 void ClusterBinding::StartRound() {
   if (waiters_.empty()) return StopRound();
+  round_start_time_ = runtime_.Now();
   absl::c_shuffle(seeds_, runtime_.random());
   PingMoreSeeds();
 }
 
 void ClusterBinding::PingMoreSeeds() {
   for (int count = 0; count < kParallelPingCount; ++count) PingNextSeed();
-  round_timer_ = runtime_.Schedule(kMaxConfirmationDelay, [this] { PingMoreSeeds(); });
+  round_timer_ = runtime_.Schedule(GetConfirmationDelay(), [this] { PingMoreSeeds(); });
+}
+
+// If thousands of clients start at once, the seeds are late because of their TLS handshakes. At a
+// fixed interval, every client would end up connecting to every seed.
+Duration ClusterBinding::GetConfirmationDelay() const {
+  if (!runtime_.network().UsesTls()) return kConfirmationDelay;
+  return std::min(timeout_ / 3, 2 * (kConfirmationDelay + runtime_.Now() - round_start_time_));
 }
 
 void ClusterBinding::PingNextSeed() {
@@ -137,7 +145,7 @@ void ClusterBinding::CountReply(const std::string& address, const Result<Incomin
   votes_.push_back({{reply->sender, address}, cluster_id});
   if (is_confirmed && cluster_id != ClusterId{}) return Bind(cluster_id);
   if (pinned_id_ != ClusterId{} || votes_.size() > 1) return PingNextSeed();
-  round_timer_ = runtime_.Schedule(std::min(timeout_ / 4, kMaxConfirmationDelay), [this] {
+  round_timer_ = runtime_.Schedule(std::min(timeout_ / 4, GetConfirmationDelay()), [this] {
     if (ListInitializedVotes().size() <= 1) ConcludeRound();  // A tie waits for every seed.
   });
 }

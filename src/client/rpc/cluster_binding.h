@@ -64,6 +64,8 @@ class ClusterBinding {
   void StartRound();
   // Pings three more seeds now, and again periodically until one answers.
   void PingMoreSeeds();
+  // Returns how long the round now waits for an answer before it turns to further seeds.
+  Duration GetConfirmationDelay() const;
   void PingNextSeed();
   void CountReply(const std::string& address, const Result<Incoming>& reply);
   std::vector<Vote> ListInitializedVotes() const;
@@ -92,6 +94,7 @@ class ClusterBinding {
   std::unique_ptr<Timer> expiry_timer_;
 
   // The current round, which exists while `round_timer_` does.
+  TimePoint round_start_time_;
   std::size_t pinged_count_ = 0;  // A prefix of `seeds_`.
   std::size_t pending_count_ = 0;
   std::vector<Vote> votes_;               // At most one per node.

@@ -16,6 +16,12 @@ constexpr int kStallThresholdsPerTimeout = 3;
 constexpr Duration kSlowReplyLifetime = std::chrono::seconds(5);
 // The replies of a node that resumes arrive together, and show no lasting slowness.
 constexpr Duration kLateSampleInterval = milliseconds(20);
+// A request and its reply each wait for a loop iteration, and the iterations vary.
+constexpr int kOwnDelaysPerRoundTrip = 4;
+constexpr Duration kMinOwnDelay = milliseconds(10);
+constexpr Duration kOwnDelayLifetime = std::chrono::seconds(1);
+// Every other node that the client could ask meanwhile may need a handshake too.
+constexpr Duration kHandshakeAllowance = milliseconds(500);
 
 // In case no relay can reach the leader, one in kRetriesPerBypass retries goes straight to it after
 // this many timeouts. More would flood a leader that is only slow.
@@ -28,6 +34,12 @@ constexpr Duration kMinRelayedBackoff = milliseconds(20);
 constexpr Duration kFirstRelayChangeDelay = milliseconds(200);
 
 }  // namespace
+
+void SharedCallerState::RecordOwnDelay(TimePoint now, Duration delay) {
+  if (delay < kMinOwnDelay || (now < own_delay_until && delay < own_delay)) return;
+  own_delay = delay;
+  own_delay_until = now + kOwnDelayLifetime;
+}
 
 const Peer* GroupCaller::FindReachableLeader() const {
   const Peer* leader = context_.view.FindLeader(group_);
@@ -85,18 +97,26 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now,
   if (const Peer* leader = context_.view.FindLeader(group_)) {
     attempt.leader = leader->id;
     if (!is_direct) {
-      shared_.relays.RelayFirstContact(group_, *leader, attempt.timeout);
+      shared_.relays.RelayFirstContact(group_, *leader);
       target = ChooseRelay();
     }
     attempt.is_relayed = target != nullptr;
     if (!attempt.is_relayed) target = FindReachableLeader();
   }
   attempt.target = target != nullptr ? *target : ChooseMember(miss_failures);
+  attempt.awaits_handshake = context_.transport->NeedsTlsHandshake(attempt.target);
+  if (attempt.awaits_handshake) attempt.timeout += kHandshakeAllowance;
   return attempt;
 }
 
 void GroupCaller::RecordLatency(const Attempt& attempt, Duration retry_after) {
   const TimePoint now = context_.runtime.Now();
+  if (attempt.was_retransmitted.value_or(false)) {
+    context_.runtime.HitProbe("client.loss_recorded");
+    shared_.slots.RecordLoss(attempt.target.id, attempt.send_time);
+  } else {
+    shared_.slots.RecordDelivery();
+  }
   const Duration latency = now - attempt.send_time;
   constexpr Duration kMinThreshold = SharedCallerState::kMinStallThreshold;
   if (latency >= kMinThreshold / 2 || retry_after > Duration{}) {
@@ -171,6 +191,22 @@ Duration GroupCaller::GetStallThreshold() const {
                   kMaxStallThreshold);
 }
 
+Duration GroupCaller::GetExpectedLatency() const {
+  const TimePoint now = context_.runtime.Now();
+  if (shared_.slots.congestion().IsCongested(now)) return kMaxStallThreshold;
+  const Duration own_delay = now < shared_.own_delay_until ? shared_.own_delay : Duration{};
+  return std::min(GetStallThreshold() + kOwnDelaysPerRoundTrip * own_delay, kMaxStallThreshold);
+}
+
+bool GroupCaller::AreRepliesLate() const {
+  return GetExpectedLatency() >= 2 * SharedCallerState::kMinStallThreshold;
+}
+
+TimePoint GroupCaller::GetStallTime(const Attempt& attempt) const {
+  return attempt.send_time + GetExpectedLatency() +
+         (attempt.awaits_handshake ? kHandshakeAllowance : Duration{});
+}
+
 Duration GroupCaller::GetAttemptTimeout() const {
   return kStallThresholdsPerTimeout * GetStallThreshold();
 }
@@ -190,12 +226,16 @@ bool GroupCaller::TryAdmitResend(TimePoint now) {
 }
 
 bool GroupCaller::CheckTimeout(Attempt& attempt, TimePoint now) {
+  if (!attempt.was_retransmitted &&
+      now >= attempt.send_time + SharedCallerState::kMinStallThreshold)
+    attempt.was_retransmitted = context_.transport->IsUnacknowledgedSince(attempt.target, now);
   if (now < attempt.send_time + attempt.timeout) return false;
   // A new client's batch is many requests, which may all have been forwarded to one failed node. If
   // later requests are answered promptly, these are lost, and resending them adds to no queue.
   const bool is_lost_forward =
       group_ == GroupId{} && shared_.last_prompt_send_time >= GetStallTime(attempt);
-  if (is_lost_forward || TryAdmitResend(now)) return true;
+  // The replies may have become slower since the attempt got its timeout.
+  if (now >= GetStallTime(attempt) && (is_lost_forward || TryAdmitResend(now))) return true;
   context_.runtime.HitProbe("client.write_timeout_extended");
   attempt.timeout = now - attempt.send_time + GetStallThreshold();
   return false;
@@ -205,12 +245,15 @@ bool GroupCaller::TryStartLookup(const Attempt& attempt, const std::string& key,
   const TimePoint now = context_.runtime.Now();
   if (now < next_lookup_time_) return false;
   const Duration stall = now - attempt.send_time;
-  next_lookup_time_ = now + LeaderResolver::kLookupInterval;
+  // Look-ups share the client's thread and link with the writes, and are late if those are.
+  const int slowdown =
+      static_cast<int>(GetExpectedLatency() / SharedCallerState::kMinStallThreshold);
+  next_lookup_time_ = now + slowdown * LeaderResolver::kLookupInterval;
   if (!shared_.leaders.TryAdmitLookup(now)) return false;
   context_.runtime.HitProbe("client.leader_polled");
   context_.health.SuspectNode(attempt.target, Suspicion::kSlow);
   shared_.leaders.ResolveGroup(
-      group_, key, shared_.relays.FindRelay(group_),
+      group_, key, shared_.relays.FindRelay(group_), slowdown,
       [this, key, stall, is_relayed = attempt.is_relayed,
        due_time = std::exchange(next_lookup_time_, TimePoint::max()),
        done = std::move(done)](const Result<LeaderResolver::GroupAnswer>& answer) mutable {
@@ -232,10 +275,13 @@ void GroupCaller::UpdateRelay(const std::string& key, const LeaderResolver::Grou
                        : owner != group_ || relay->address == answer.node.address) {
     return;
   }
+  // A leader that replies at all assigns relays itself.
+  if (relay == nullptr && AreRepliesLate()) return;
   context_.runtime.HitProbe("client.relay_learned_from_poll");
   if (relay == nullptr) {
+    const Peer offered = answer.reply.has_relay() ? FromWire(answer.reply.relay()) : answer.node;
     return shared_.relays.AssignRelay(
-        owner, answer.reply.has_relay() ? FromWire(answer.reply.relay()) : answer.node);
+        owner, context_.transport->NeedsTlsHandshake(offered) ? answer.node : offered);
   }
   context_.health.SuspectNode(*relay, Suspicion::kSilent);
   // The relay may only be slow to accept connections, so its successor must not need a new one.
@@ -267,6 +313,8 @@ bool GroupCaller::CheckSuperseded(const Attempt& attempt, GroupId owner) {
         context_.health.IsWrongNode(*leader) || !TryAdmitResend(now)) {
       return false;
     }
+  } else if (!HasNewLeader(attempt) && AreRepliesLate() && !is_stalled) {
+    return false;  // The relay may have been suspected only because this client is late.
   }
   context_.runtime.HitProbe("client.resent_to_new_leader");
   if (is_stalled && HasNewLeader(attempt)) SuspectDeposedLeader(attempt.leader);

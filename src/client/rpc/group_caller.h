@@ -4,6 +4,7 @@
 #include "client/rpc/latency_estimator.h"
 #include "client/rpc/leader_resolver.h"
 #include "client/rpc/relay_table.h"
+#include "client/rpc/request_slots.h"
 
 namespace rpstore::client {
 
@@ -12,8 +13,13 @@ struct SharedCallerState {
   // Followers wait about 300 ms for a silent leader, so an earlier look-up would learn nothing.
   static constexpr Duration kMinStallThreshold = std::chrono::milliseconds(250);
 
-  explicit SharedCallerState(Context& context) : leaders(context), relays(context) {}
+  SharedCallerState(Context& context, RequestSlots& slots)
+      : slots(slots), leaders(context), relays(context) {}
 
+  // Call when a timer has fired `delay` late.
+  void RecordOwnDelay(TimePoint now, Duration delay);
+
+  RequestSlots& slots;
   LeaderResolver leaders;
   RelayTable relays;
   // One for all groups: a client has too few requests per group to notice that all are slow.
@@ -22,6 +28,8 @@ struct SharedCallerState {
   // The stall threshold therefore grows by twice this much.
   Duration recent_retry_after{};
   TimePoint slow_until;  // The two estimates above apply until then.
+  Duration own_delay{};  // The recent maximum, which applies until `own_delay_until`.
+  TimePoint own_delay_until;
   TimePoint next_late_sample_time;
   TimePoint next_free_resend_time;
   TimePoint last_prompt_send_time;  // Of the last request that succeeded without stalling.
@@ -37,6 +45,8 @@ class GroupCaller {
     Peer target;
     NodeId leader{};  // According to the view at `send_time`.
     bool is_relayed = false;
+    bool awaits_handshake = false;
+    std::optional<bool> was_retransmitted;  // By TCP. Unset unless the reply is late.
     TimePoint send_time;
     Duration timeout{};
     std::uint64_t generation = 0;  // The failures of concurrent attempts count as one.
@@ -67,10 +77,10 @@ class GroupCaller {
 
   // Returns the time within which nearly all replies arrive.
   Duration GetStallThreshold() const;
+  // Also allows for the delays of this client's own thread and link.
+  Duration GetExpectedLatency() const;
   Duration GetAttemptTimeout() const;
-  TimePoint GetStallTime(const Attempt& attempt) const {
-    return attempt.send_time + GetStallThreshold();
-  }
+  TimePoint GetStallTime(const Attempt& attempt) const;
   // Returns the time of the first look-up for an unanswered `attempt`.
   TimePoint GetFirstLookupTime(const Attempt& attempt) const;
   // Returns whether `attempt` has timed out. Its timeout is extended while no resend is admitted.
@@ -86,6 +96,8 @@ class GroupCaller {
   // For a request whose recipient may only be slow. Beyond one per attempt timeout, the retry
   // budget must pay.
   bool TryAdmitResend(TimePoint now);
+  // Returns whether most replies are late, so that a stall says little about its recipient.
+  bool AreRepliesLate() const;
   const Peer* ChooseRelay();
   const Peer& ChooseMember(const RetryState& miss_failures) const;
   bool HasLostRecipient(const Attempt& attempt) const;

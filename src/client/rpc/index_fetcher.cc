@@ -71,6 +71,12 @@ Duration IndexFetcher::GetHedgeDelay() const {
   return std::clamp(kLatenciesPerHedgeDelay * latency_, kMinHedgeDelay, kMaxHedgeDelay);
 }
 
+// A hedge would only add a second handshake to a burst of them.
+Duration IndexFetcher::GetHedgeDelay(const Peer& node) const {
+  return std::max(GetHedgeDelay(),
+                  context_.transport->NeedsTlsHandshake(node) ? kMaxHedgeDelay / 2 : Duration{});
+}
+
 bool IndexFetcher::IsRecent(const HedgedLookup& lookup) const {
   return lookup.IsActiveSince(context_.runtime.Now() - kMinFetchInterval);
 }
@@ -184,9 +190,11 @@ void IndexFetcher::FetchSection(SectionMap::iterator entry, bool needs_pages) {
                                done(is_valid);
                              });
   };
-  std::ranges::stable_sort(section.servers, {},
-                           [this](const Peer& node) { return context_.health.GetSuspicion(node); });
-  section.lookup.Start(context_.runtime, GetHedgeDelay(), std::move(send));
+  std::ranges::stable_sort(section.servers, {}, [this](const Peer& node) {
+    return std::pair(context_.health.GetSuspicion(node),
+                     context_.transport->NeedsTlsHandshake(node));
+  });
+  section.lookup.Start(context_.runtime, GetHedgeDelay(section.servers.front()), std::move(send));
 }
 
 }  // namespace rpstore::client

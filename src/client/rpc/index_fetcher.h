@@ -42,6 +42,8 @@ class IndexFetcher {
   using SectionMap = std::map<std::string, Section, std::less<>>;  // By low bound.
 
   void RecordLatency(Duration latency) { latency_ = std::max(latency, latency_ / 2); }
+  // Like GetHedgeDelay, for a fetch that first goes to `node`.
+  Duration GetHedgeDelay(const Peer& node) const;
   bool IsRecent(const HedgedLookup& lookup) const;
   // Returns sections_.end() if no section contains `key`.
   SectionMap::iterator FindSection(std::string_view key);

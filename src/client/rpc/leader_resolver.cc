@@ -20,9 +20,9 @@ bool LeaderResolver::TryAdmitLookup(TimePoint now) {
 }
 
 void LeaderResolver::ResolveGroup(GroupId group, const std::string& key, const Peer* relay,
-                                  Callback<const Result<GroupAnswer>&> done) {
+                                  int slowdown, Callback<const Result<GroupAnswer>&> done) {
   GroupLookup& lookup = lookups_[++lookup_count_];
-  lookup = {group, key, std::nullopt, std::move(done)};
+  lookup = {group, key, std::nullopt, slowdown, std::move(done)};
   if (relay != nullptr) lookup.relay = *relay;
   if (const Peer* leader = context_.view.FindLeader(group)) lookup.avoided.AddFailedPeer(*leader);
   AskNextNode(lookup_count_);
@@ -50,16 +50,20 @@ void LeaderResolver::AskNextNode(std::uint64_t id) {
     return lookups_.extract(id).mapped().done(
         MakeError(StatusCode::kUnavailable, "{} look-ups got no answer", kMaxRounds));
   }
-  lookup.timer = context_.runtime.Schedule(kLookupInterval * (1 << lookup.round_count++),
-                                           [this, id] { AskNextNode(id); });
+  lookup.timer = context_.runtime.Schedule(
+      kLookupInterval * (lookup.slowdown << lookup.round_count++), [this, id] { AskNextNode(id); });
   const Peer node = lookup.avoided.failed_peers.emplace_back(ChooseNode(lookup));
   lookup.silent_nodes.push_back(node);
+  // A timeout makes the node unreachable, and the client would connect to yet another.
+  const Duration timeout = context_.transport->NeedsTlsHandshake(node)
+                               ? context_.timeout
+                               : lookup.slowdown * kLookupTimeout;
   wire::LocateRequest request;
   context_.FillRequestHeader(Epoch{}, kLookupTimeout, Suspicion::kSlow, *request.mutable_header());
   request.set_key(lookup.key);
   request.set_accepts_hint(true);
   request.set_group(ToInteger(lookup.group));
-  context_.transport->Call(node, MessageType::kLocate, request, {}, kLookupTimeout,
+  context_.transport->Call(node, MessageType::kLocate, request, {}, timeout,
                            [this, id, node](const Result<Incoming>& result) {
                              GroupAnswer answer{node};
                              const Status status =

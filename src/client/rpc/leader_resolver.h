@@ -27,7 +27,8 @@ class LeaderResolver {
   // Asks for the leader of `group` and the owner of `key`. The look-up goes to `relay`, or to a
   // contact if that is null or silent. That node asks the group once for all of its clients.
   // Thousands of clients that asked the followers themselves would prevent the election.
-  void ResolveGroup(GroupId group, const std::string& key, const Peer* relay,
+  // `slowdown` multiplies the look-up's delays and timeouts.
+  void ResolveGroup(GroupId group, const std::string& key, const Peer* relay, int slowdown,
                     Callback<const Result<GroupAnswer>&> done);
   // Call after a forwarded write has succeeded. Tests an unreachable leader with a request of its
   // own, since a write that did so would wait for its timeout.
@@ -38,6 +39,7 @@ class LeaderResolver {
     GroupId group{};
     std::string key;
     std::optional<Peer> relay;
+    int slowdown = 1;
     Callback<const Result<GroupAnswer>&> done;
     RetryState avoided;
     std::vector<Peer> silent_nodes;

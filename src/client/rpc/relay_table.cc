@@ -101,31 +101,25 @@ void RelayTable::InheritSiblingRelay(GroupId owner, const std::string& key) {
   }
 }
 
-void RelayTable::RelayFirstContact(GroupId group, const Peer& leader, Duration timeout) {
-  if (context_.view.routes().size() < kMinGroupsOfLargeCluster) return;
-  const bool is_first_write = first_write_count_ < kRelayedFirstWrites;
+void RelayTable::RelayFirstContact(GroupId group, const Peer& leader) {
+  const bool is_large_cluster = context_.view.routes().size() >= kMinGroupsOfLargeCluster;
+  const bool is_first_write = is_large_cluster && first_write_count_ < kRelayedFirstWrites;
   if (is_first_write) ++first_write_count_;
-  if (FindEntry(group) != nullptr) return;
   // Without TLS, a connection costs the servers less than one relayed write.
-  if (!is_first_write &&
-      (!context_.runtime.network().UsesTls() || TryAdmitConnection(leader, timeout)))
-    return;
-  if (!common_relay_) common_relay_ = context_.view.ChooseContact(GroupId{}, {});
+  if (!is_first_write && !context_.transport->NeedsTlsHandshake(leader)) return;
+  if (FindEntry(group) != nullptr) return;
+  if (is_large_cluster) {
+    if (!common_relay_) common_relay_ = context_.view.ChooseContact(GroupId{}, {});
+    RenewEntry(group);
+  } else {
+    // This may be a seed of a large cluster, which must not become the common relay.
+    const Peer& contact = context_.view.ChooseContact(GroupId{}, {});
+    if (context_.transport->NeedsTlsHandshake(contact)) return;
+    RenewEntry(group).assigned_relay = contact;
+  }
   context_.runtime.HitProbe(is_first_write ? "client.first_contact_relayed"
                                            : "client.connection_postponed");
-  RenewEntry(group);
-}
-
-// A busy node answers a handshake late, so the rate of new connections follows the spare CPU time.
-bool RelayTable::TryAdmitConnection(const Peer& leader, Duration timeout) {
-  if (leader == connecting_leader_ || context_.transport->GetHandshakeTime(leader)) return true;
-  const TimePoint now = context_.runtime.Now();
-  if (now < connection_deadline_ && !context_.transport->GetHandshakeTime(connecting_leader_)) {
-    return false;
-  }
-  connecting_leader_ = leader;
-  connection_deadline_ = now + timeout;
-  return true;
+  if (!is_first_write) connector_.RequestConnection(leader);
 }
 
 void RelayTable::ReplaceRelay(const Peer& relay, const Peer& successor) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "client/context.h"
+#include "client/rpc/background_connector.h"
 
 namespace rpstore::client {
 
@@ -26,9 +27,9 @@ class RelayTable {
                   const wire::WriteReply& reply);
   // If `owner`, the group of `key`, has no relay, gives it that of a sibling.
   void InheritSiblingRelay(GroupId owner, const std::string& key);
-  // Gives `group` the common relay if the next write should not open a connection to `leader`. The
-  // reply says whether the group keeps it. `timeout` is that of the write's attempt.
-  void RelayFirstContact(GroupId group, const Peer& leader, Duration timeout);
+  // Gives `group` a relay if the next write should not wait for a connection to `leader`. The reply
+  // says whether the group keeps it.
+  void RelayFirstContact(GroupId group, const Peer& leader);
   // Both apply to all groups that use `relay`, so that a failed one stalls only one write. Their
   // arguments must not refer to the result of FindRelay.
   void ReplaceRelay(const Peer& relay, const Peer& successor);
@@ -47,15 +48,12 @@ class RelayTable {
   // Adds the entry if it is missing, and postpones its expiry.
   Entry& RenewEntry(GroupId group);
   void HandleCutOffRelay(GroupId group, const Peer& relay);
-  // Returns false if a connection to `leader` would be the second one with a pending handshake.
-  bool TryAdmitConnection(const Peer& leader, Duration timeout);
 
   Context& context_;
   absl::btree_map<GroupId, Entry> entries_;
-  std::optional<Peer> common_relay_;  // Set unless `entries_` is empty.
+  std::optional<Peer> common_relay_;
   int first_write_count_ = 0;
-  Peer connecting_leader_;
-  TimePoint connection_deadline_;
+  BackgroundConnector connector_{context_.runtime, *context_.transport};
 };
 
 }  // namespace rpstore::client

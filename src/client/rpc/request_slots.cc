@@ -29,7 +29,12 @@ void RequestSlots::ForgetEndedPauses() {
   while (!pause_end_times_.empty() && pause_end_times_.top() <= now) pause_end_times_.pop();
 }
 
+bool RequestSlots::IsWindowFull() const {
+  return acquired_count_ >= congestion_.GetSize() && congestion_.IsCongested(runtime_.Now());
+}
+
 bool RequestSlots::HasFreeSlot() {
+  if (IsWindowFull()) return false;
   const auto is_below_limit = [this] {
     return acquired_count_ + pause_end_times_.size() < kSlotCount;
   };
@@ -52,8 +57,9 @@ void RequestSlots::GrantSlots() {
   are_grants_scheduled_ = false;
   for (; !waiters_.empty() && HasFreeSlot(); waiters_.pop_front()) waiters_.front()(AcquireSlot());
   if (waiters_.empty()) return;
-  const TimePoint next_time =
+  const TimePoint pause_time =
       pause_end_times_.empty() ? limited_until_ : std::min(limited_until_, pause_end_times_.top());
+  const TimePoint next_time = IsWindowFull() ? congestion_.congested_until() : pause_time;
   timer_ = runtime_.Schedule(next_time - runtime_.Now(), [this] { ScheduleGrants(); });
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <queue>
 
+#include "client/rpc/congestion_window.h"
 #include "runtime/runtime.h"
 
 namespace rpstore::client {
@@ -13,7 +14,7 @@ namespace rpstore::client {
 // group would not slow it down.
 //
 // Each pending request and each pause occupies a slot. Slots are unlimited while few groups pause
-// the client.
+// the client, and its link is not congested.
 class RequestSlots {
  public:
   static constexpr std::size_t kSlotCount = 32;
@@ -29,6 +30,12 @@ class RequestSlots {
   // The limit outlasts the pause by `attempt_timeout`, during which slow requests may take all
   // slots.
   void RecordPause(TimePoint end_time, Duration attempt_timeout);
+  // See CongestionWindow.
+  void RecordLoss(NodeId node, TimePoint send_time) {
+    congestion_.RecordLoss(node, send_time, runtime_.Now(), acquired_count_);
+  }
+  void RecordDelivery() { congestion_.RecordDelivery(); }
+  const CongestionWindow& congestion() const { return congestion_; }
   // Returns null if no slot is free or others wait for one.
   Slot TryAcquireSlot();
   // Runs `done` from the event loop, in order of the calls.
@@ -36,12 +43,14 @@ class RequestSlots {
 
  private:
   void ForgetEndedPauses();
+  bool IsWindowFull() const;
   bool HasFreeSlot();
   Slot AcquireSlot();
   void ScheduleGrants();
   void GrantSlots();
 
   Runtime& runtime_;
+  CongestionWindow congestion_;
   std::size_t acquired_count_ = 0;
   std::priority_queue<TimePoint, std::vector<TimePoint>, std::greater<>> pause_end_times_;
   TimePoint limited_until_;

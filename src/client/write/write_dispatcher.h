@@ -16,7 +16,7 @@ struct SharedWriteState {
       : builder(context.runtime, *context.transport),
         throttle(context.runtime, *context.transport, builder.client_id(), clocks),
         slots(context.runtime),
-        callers(context) {}
+        callers(context, slots) {}
 
   RequestBuilder builder;
   LeaderClocks clocks;

@@ -311,13 +311,14 @@ void Writer::AdvanceQueue(QueueId id) {
 
 void Writer::ScheduleTimer(TimePoint time) {
   if (time >= timer_time_) return;
-  timer_time_ = time;
-  timer_ = context_.runtime.Schedule(std::max(time - context_.runtime.Now(), Duration{}),
-                                     [this] { HandleTimer(); });
+  const TimePoint now = context_.runtime.Now();
+  timer_time_ = std::max(time, now);
+  timer_ = context_.runtime.Schedule(timer_time_ - now, [this] { HandleTimer(); });
 }
 
 void Writer::HandleTimer() {
   const TimePoint now = context_.runtime.Now();
+  shared_.callers.RecordOwnDelay(now, now - timer_time_);
   while (!held_parts_.empty() && held_parts_.begin()->first.first <= now) {
     WritePart part = std::move(held_parts_.extract(held_parts_.begin()).mapped());
     if (now < part.batch->deadline) {

@@ -54,7 +54,8 @@ TEST_F(SilentLeaderTest, NonMemberIsAskedAtOnceIfAllMembersAreUnreachable) {
 }
 
 TEST_F(SilentLeaderTest, LookupStartsEarlyIfTheLeaderWasSilentInAnotherGroup) {
-  SharedCallerState shared(context_);
+  RequestSlots slots(context_.runtime);
+  SharedCallerState shared(context_, slots);
   GroupCaller caller(context_, shared, route_.group);
   const GroupCaller::Attempt attempt = caller.PlanAttempt(/*is_direct=*/true, runtime_.Now());
   ASSERT_EQ(attempt.target, route_.members[0]);
