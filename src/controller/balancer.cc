@@ -12,9 +12,10 @@ constexpr Duration kBusyRoundInterval = std::chrono::milliseconds(250);
 constexpr double kBusyWritesPerSecond = 100;
 constexpr Duration kPingRetryDelay = 2 * ControllerContext::kCallTimeout;
 
-// Indexed by MoveReason.
-constexpr std::array<std::string_view, 7> kReasonNames = {
-    "relieve", "rotate", "rebalance", "evacuate", "scatter", "divide", "spread"};
+// Indexed by TransferReason.
+constexpr std::array<std::string_view, 3> kTransferReasons = {
+    "this node is not active or has disk pressure", "this node is congested",
+    "that node leads at least two groups fewer"};
 
 }  // namespace
 
@@ -71,52 +72,43 @@ placement::GroupSnapshot Balancer::MeasureGroup(BucketGroup& group) const {
 }
 
 void Balancer::ExecuteActions(placement::Actions actions) {
-  for (const placement::LeaderTransfer& transfer : actions.transfers) {
-    StartTransfer(transfer.group, transfer.target);
-  }
+  for (const placement::LeaderTransfer& transfer : actions.transfers) StartTransfer(transfer);
   for (placement::PlannedMove& planned : actions.moves) {
-    auto finish = [this, offer = planned.offers.front(),
-                   move = planned.move](const Status& status) { FinishMove(offer, move, status); };
+    auto record_move = [this, group = planned.offers.front().source.group,
+                        move = planned.move](const Status& status) {
+      if (status.ok()) history_.groups[group].RecordMove(move, context_.runtime.Now());
+    };
     mover_.OfferRange({planned.move.range, planned.move.slots}, std::move(planned.offers),
-                      std::move(finish));
+                      std::move(record_move));
   }
-  for (const placement::Gather& gather : actions.gathers) {
-    context_.runtime.HitProbe("placement.gather");
-    mover_.MoveToOwner(gather.group, gather.range, gather.target_key);
+  for (const placement::SlotMerge& merge : actions.slot_merges) {
+    mover_.MoveToOwner(placement::MoveReason::kSlotMerge, merge.group, merge.range,
+                       merge.target_key);
   }
   for (const GroupId group : actions.retirements) {
     context_.buckets.FindGroup(group)->Retire([](const Status& /*status*/) {});
   }
 }
 
-void Balancer::StartTransfer(GroupId group, NodeId target) {
-  unanswered_ping_times_[target] = context_.runtime.Now();
+void Balancer::StartTransfer(const placement::LeaderTransfer& transfer) {
+  unanswered_ping_times_[transfer.target] = context_.runtime.Now();
   context_.CallForStatus(
-      context_.membership.nodes().at(target).peer, MessageType::kPing, wire::EmptyBody(),
-      [this, group, target](const Status& status) {
+      context_.membership.nodes().at(transfer.target).peer, MessageType::kPing, wire::EmptyBody(),
+      [this, transfer](const Status& status) {
         if (!status.ok()) return context_.runtime.HitProbe("lifecycle.successor_uncallable");
-        unanswered_ping_times_.erase(target);
-        Replica* replica = context_.groups.FindReplica(group);
+        unanswered_ping_times_.erase(transfer.target);
+        Replica* replica = context_.groups.FindReplica(transfer.group);
         if (replica == nullptr || !replica->IsLeader() || replica->GetStatus().changing_members)
           return;
+        spdlog::info("transferring the leadership of group {:016x} to node {:016x}, because {}",
+                     ToInteger(transfer.group), ToInteger(transfer.target),
+                     kTransferReasons.at(ToInteger(transfer.reason)));
+        if (transfer.reason == placement::TransferReason::kCongestion) {
+          context_.leadership_shed_time = context_.runtime.Now();
+        }
         context_.runtime.HitProbe("lifecycle.leader_transfer");
-        replica->TransferLeadership(target);
+        replica->TransferLeadership(transfer.target);
       });
-}
-
-void Balancer::FinishMove(const placement::RangeOffer& offer, const placement::RangeMove& move,
-                          const Status& status) {
-  const std::string_view name = kReasonNames.at(ToInteger(offer.reason));
-  spdlog::debug("group {:016x}: {} of {} (load {:.0f}, {} bytes): {}",
-                ToInteger(offer.source.group), name, KeyRegion{move.range, move.slots}.ToString(),
-                move.rates.GetLeaderLoad(), move.size_bytes, status.ToString());
-  if (!status.ok()) return;
-  context_.metrics
-      .GetCounter(fmt::format("placement_{}_moves_total", name),
-                  fmt::format("Ranges handed off for the reason \"{}\".", name))
-      .Increment();
-  history_.groups[offer.source.group].RecordMove(move, context_.runtime.Now());
-  context_.runtime.HitProbe(fmt::format("placement.{}", name));
 }
 
 }  // namespace rpstore

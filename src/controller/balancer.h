@@ -22,9 +22,7 @@ class Balancer {
   placement::GroupSnapshot MeasureGroup(BucketGroup& group) const;
   void ExecuteActions(placement::Actions actions);
   // Calls the target first, since Raft messages may reach a node whose port is blocked.
-  void StartTransfer(GroupId group, NodeId target);
-  void FinishMove(const placement::RangeOffer& offer, const placement::RangeMove& move,
-                  const Status& status);
+  void StartTransfer(const placement::LeaderTransfer& transfer);
 
   ControllerContext& context_;
   RangeMover& mover_;

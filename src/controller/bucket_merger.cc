@@ -48,7 +48,7 @@ void BucketMerger::RunRound() {
       // If every bucket of a stranded run moved up at once, none would meet its neighbor.
       if (now - since >= min_idle_time && context_.runtime.random()() % 2 == 0 &&
           handoff_count++ < kMaxHandoffsPerRound) {
-        mover_.MoveToOwner(id, range, range.high);
+        mover_.MoveToOwner(placement::MoveReason::kBucketMerge, id, range, range.high);
       }
     }
   }

@@ -67,8 +67,9 @@ void BucketScatterer::StartHandoff(GroupId source, const std::string& key) {
   const std::vector<BucketStats> stats = group->ListBucketStats(KeyRange::ForKey(key));
   if (stats.empty() || stats[0].in_handoff) return;
   const std::vector<const GroupRoute*> targets = placement::SampleTargets(
-      context_.membership.nodes(), context_.membership.groups(), context_.GetTopology(), source,
-      kSampledGroups, context_.runtime.random());
+      context_.membership.nodes(), context_.membership.groups(), context_.GetTopology(),
+      group->replica().GetRoute(), placement::MoveReason::kScatter, kSampledGroups,
+      context_.runtime.random());
   if (targets.empty()) return;
   const placement::LoadModel model(context_.membership.nodes(), context_.GetMeans());
   const auto score_target = [&model](const GroupRoute* target) {
@@ -78,11 +79,11 @@ void BucketScatterer::StartHandoff(GroupId source, const std::string& key) {
                                ? targets.front()
                                : targets.back();
   ++handoff_count_;
-  mover_.MoveRange(source, {stats[0].descriptor.range}, best->group, [this](const Status& status) {
-    if (status.ok()) context_.runtime.HitProbe("placement.scatter");
-    --handoff_count_;
-    context_.runtime.Post(context_.Guard([this] { StartHandoffs(); }));
-  });
+  mover_.MoveRange(placement::MoveReason::kScatter, source, {stats[0].descriptor.range},
+                   best->group, [this](const Status& /*status*/) {
+                     --handoff_count_;
+                     context_.runtime.Post(context_.Guard([this] { StartHandoffs(); }));
+                   });
 }
 
 }  // namespace rpstore

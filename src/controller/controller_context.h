@@ -53,6 +53,9 @@ class ControllerContext : public NodeContext {
     return guard_.Wrap(std::move(function));
   }
 
+  // When congestion last made this node transfer a leadership.
+  std::optional<TimePoint> leadership_shed_time;
+
  private:
   std::optional<placement::Topology> topology_;
   placement::ClusterMeans means_;

@@ -1,9 +1,12 @@
 #include "controller/load_reporter.h"
 
+#include <spdlog/spdlog.h>
+
 #include <set>
 #include <utility>
 
 #include "lease/membership_lease.h"
+#include "placement/leader_selection.h"
 
 namespace rpstore {
 namespace {
@@ -15,6 +18,14 @@ constexpr std::uint64_t kReportsPerRefresh = 10;
 
 void LoadReporter::ReportLoad() {
   NodeLoad load = context_.MeasureRates();
+  UpdateDelayTimer(load);
+  const TimePoint now = context_.runtime.Now();
+  if (const std::optional<Duration> time = delays_.GetCongestionTime(now)) {
+    load.congestion_seconds = *time / std::chrono::seconds(1) + 1;
+  }
+  load.longest_stall_ms = delays_.GetLongestStall(now) / std::chrono::milliseconds(1);
+  load.has_shed_leadership =
+      context_.leadership_shed_time > now - placement::kLeadershipHoldOffTime;
   load.disk_available_bytes = disk_available_bytes_;
   load.disk_pressure = context_.buckets.GetDiskPressure();
   load.has_slow_syncs = context_.groups.HasSlowSyncs();
@@ -33,6 +44,9 @@ void LoadReporter::ReportLoad() {
   const bool refreshes = ++report_count_ % kReportsPerRefresh == 0;
   if (refreshes) MeasureDiskSpace();
   Membership& membership = context_.membership;
+  // Without requests, neither the stalls are measured nor does an election cost anything.
+  context_.groups.SetStallAllowance(
+      delay_timer_ ? placement::ComputeStallAllowance(membership.nodes()) : Duration::zero());
   // A new leader must learn of a full disk before the reserve is used up.
   const bool is_full = load.disk_pressure == DiskPressure::kFull;
   // Other programs change the free space all the time, so that alone causes no report.
@@ -45,6 +59,39 @@ void LoadReporter::ReportLoad() {
     const auto node = membership.nodes().find(leader);
     if (node != membership.nodes().end()) membership.SendLoad(node->second.peer);
   }
+}
+
+void LoadReporter::UpdateDelayTimer(const NodeLoad& load) {
+  if (load.writes_per_second + load.reads_per_second == 0) {
+    delay_timer_.reset();
+    delays_.ResetCongestion();
+  } else if (!delay_timer_) {
+    ScheduleDelaySample();
+  }
+}
+
+void LoadReporter::ScheduleDelaySample() {
+  constexpr Duration kPeriod = placement::DelayTracker::kSamplePeriod;
+  delay_timer_ = context_.runtime.Schedule(
+      kPeriod, [this, due_time = context_.runtime.Now() + kPeriod] { SampleDelays(due_time); });
+}
+
+void LoadReporter::SampleDelays(TimePoint due_time) {
+  ScheduleDelaySample();
+  Runtime& runtime = context_.runtime;
+  const TimePoint now = runtime.Now();
+  const placement::DelayTracker::Sample sample{runtime.GetLoad(), now - due_time,
+                                               context_.is_throttling_writes(),
+                                               runtime.network().GetUnsentBytes()};
+  const bool was_congested = delays_.GetCongestionTime(now).has_value();
+  delays_.RecordSample(now, sample);
+  if (was_congested || !delays_.GetCongestionTime(now)) return;
+  spdlog::info(
+      "the node is congested: {}% busy, queue delay {} ms, {} unsent bytes, writes {}throttled",
+      sample.load.GetBusyPercent(), sample.load.queue_delay / std::chrono::milliseconds(1),
+      sample.unsent_bytes, sample.is_throttling_writes ? "" : "not ");
+  runtime.HitProbe("placement.congestion");
+  ReportLoad();
 }
 
 void LoadReporter::MeasureDiskSpace() {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "controller/controller_context.h"
+#include "placement/delay_tracker.h"
 
 namespace rpstore {
 
@@ -12,16 +14,22 @@ class LoadReporter {
  public:
   explicit LoadReporter(ControllerContext& context) : context_(context) { MeasureDiskSpace(); }
 
-  // Called every second.
+  // Called every second. It also runs when congestion starts.
   void ReportLoad();
 
  private:
   void MeasureDiskSpace();
+  // Samples the delays only while `load` has requests, so that an idle node wakes up less often.
+  void UpdateDelayTimer(const NodeLoad& load);
+  void ScheduleDelaySample();
+  void SampleDelays(TimePoint due_time);
 
   ControllerContext& context_;
   std::uint64_t report_count_ = 0;
   std::uint64_t disk_available_bytes_ = 0;
   bool measuring_disk_ = false;
+  placement::DelayTracker delays_;
+  std::unique_ptr<Timer> delay_timer_;
 };
 
 }  // namespace rpstore

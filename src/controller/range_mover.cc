@@ -1,5 +1,7 @@
 #include "controller/range_mover.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -93,8 +95,8 @@ void RangeMover::OfferRange(const KeyRegion& region, std::deque<placement::Range
     }
     const auto move =
         forecast_.AddMove(placement::ComputeLoadChanges(offer.source, route->second, offer.rates));
-    auto handle_reply = [this, region, source = offer.source.group, target = offer.target, move,
-                         offers = std::move(offers),
+    auto handle_reply = [this, region, reason = offer.reason, source = offer.source.group,
+                         target = offer.target, move, offers = std::move(offers),
                          done = TrackMove(offer.source.group, region.range, std::move(done))](
                             const Status& status) mutable {
       if (!status.ok()) {
@@ -102,7 +104,7 @@ void RangeMover::OfferRange(const KeyRegion& region, std::deque<placement::Range
         context_.runtime.HitProbe("placement.offer_refused");
         return OfferRange(region, std::move(offers), std::move(done));
       }
-      MoveRange(source, region, target,
+      MoveRange(reason, source, region, target,
                 [this, move, done = std::move(done)](Status result) mutable {
                   result.ok() ? forecast_.CompleteMove(move) : forecast_.CancelMove(move);
                   done(std::move(result));
@@ -115,9 +117,10 @@ void RangeMover::OfferRange(const KeyRegion& region, std::deque<placement::Range
   done({StatusCode::kOverloaded, "no group accepted the range"});
 }
 
-void RangeMover::MoveRange(GroupId source, const KeyRegion& region, GroupId target,
-                           Callback<Status> done) {
+void RangeMover::MoveRange(placement::MoveReason reason, GroupId source, const KeyRegion& region,
+                           GroupId target, Callback<Status> done) {
   const KeyRange& range = region.range;
+  done = ReportMove(reason, source, region, target, std::move(done));
   auto hand_off = [this, source, region, target,
                    done = TrackMove(source, range, std::move(done))](const Status& status) mutable {
     if (!status.ok()) return done(status);
@@ -140,19 +143,19 @@ void RangeMover::MoveRange(GroupId source, const KeyRegion& region, GroupId targ
                });
 }
 
-void RangeMover::MoveToOwner(GroupId source, const KeyRange& range, const std::string& key) {
+void RangeMover::MoveToOwner(placement::MoveReason reason, GroupId source, const KeyRange& range,
+                             const std::string& key) {
   wire::LocateRequest request;
   request.set_key(key);
   request.mutable_header()->set_timeout_ms(ControllerContext::kCallTimeout /
                                            std::chrono::milliseconds(1));
-  auto move_range = [this, source, range, key](const Result<Incoming>& incoming) {
+  auto move_range = [this, reason, source, range, key](const Result<Incoming>& incoming) {
     wire::LocateReply reply;
     if (!incoming || !incoming->ParseBody(reply)) return;
     for (const wire::Bucket& message : reply.header().adjustment().buckets()) {
       const BucketDescriptor owner = FromWire(message);
       if (!owner.Contains(key) || owner.group == source) continue;
-      context_.runtime.HitProbe("placement.merge_handoff");
-      return MoveRange(source, {range}, owner.group, [](const Status& /*status*/) {});
+      return MoveRange(reason, source, {range}, owner.group, [](const Status& /*status*/) {});
     }
   };
   context_.transport.Call(context_.membership.self().peer, MessageType::kLocate, request, {},
@@ -187,6 +190,29 @@ Status RangeMover::AdmitRange(const placement::RangeOffer& offer) {
       kAssumedHandoffTime);
   if (on_accepted_) on_accepted_(offer);
   return Status::Ok();
+}
+
+Callback<Status> RangeMover::ReportMove(placement::MoveReason reason, GroupId source,
+                                        const KeyRegion& region, GroupId target,
+                                        Callback<Status> done) {
+  const BucketGroup* group = context_.buckets.FindGroup(source);
+  const std::uint64_t size_bytes = group == nullptr ? 0 : group->EstimateBytes(region.range);
+  return [this, reason, source, region, target, size_bytes,
+          done = std::move(done)](const Status& status) mutable {
+    const std::string_view name = placement::GetMoveReasonName(reason);
+    spdlog::debug("move of {} from group {:016x}: {}", region.ToString(), ToInteger(source),
+                  status.ToString());
+    if (status.ok()) {
+      spdlog::info("moved a range of {} bytes from group {:016x} to {:016x} for the reason \"{}\"",
+                   size_bytes, ToInteger(source), ToInteger(target), name);
+      context_.metrics
+          .GetCounter(fmt::format("placement_{}_moves_total", name),
+                      fmt::format("Ranges handed off for the reason \"{}\".", name))
+          .Increment();
+      context_.runtime.HitProbe(fmt::format("placement.moved.{}", name));
+    }
+    done(status);
+  };
 }
 
 Callback<Status> RangeMover::TrackMove(GroupId source, const KeyRange& range,

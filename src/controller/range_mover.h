@@ -27,10 +27,13 @@ class RangeMover {
   // Makes each of `offers` in turn, and moves `region` to the first target that accepts.
   void OfferRange(const KeyRegion& region, std::deque<placement::RangeOffer> offers,
                   Callback<Status> done);
-  // Splits the buckets that cross the bounds of `region`, and hands it off to `target`.
-  void MoveRange(GroupId source, const KeyRegion& region, GroupId target, Callback<Status> done);
+  // Splits the buckets that cross the bounds of `region`, and hands it off to `target`. Logs and
+  // counts a completed move by its `reason`.
+  void MoveRange(placement::MoveReason reason, GroupId source, const KeyRegion& region,
+                 GroupId target, Callback<Status> done);
   // Moves `range` to the owner of `key`, unless that is `source`.
-  void MoveToOwner(GroupId source, const KeyRange& range, const std::string& key);
+  void MoveToOwner(placement::MoveReason reason, GroupId source, const KeyRange& range,
+                   const std::string& key);
   // Both concern the offers and moves that are in progress.
   std::vector<KeyRange> ListMovingRanges(GroupId source) const;
   bool IsMoveBound(const std::string& key) const;
@@ -42,6 +45,9 @@ class RangeMover {
 
  private:
   Status AdmitRange(const placement::RangeOffer& offer);
+  // Returns a callback that logs and counts a successful move, and then runs `done`.
+  Callback<Status> ReportMove(placement::MoveReason reason, GroupId source, const KeyRegion& region,
+                              GroupId target, Callback<Status> done);
   // Records a move as in progress until the returned callback runs.
   Callback<Status> TrackMove(GroupId source, const KeyRange& range, Callback<Status> done);
   void SplitAtBound(GroupId source, const std::string& key, Callback<Status> done);

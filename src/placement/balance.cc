@@ -1,6 +1,7 @@
 #include "placement/balance.h"
 
 #include <algorithm>
+#include <array>
 
 namespace rpstore::placement {
 namespace {
@@ -41,21 +42,23 @@ ShedGoal MakeLoadGoal(MoveReason reason, double load, const ClusterMeans& means)
                              std::clamp(means.node_load / 4, 2 * kMinPartLoad, 8 * kMinPartLoad)})};
 }
 
-// The leader's whole excess may come from this group. A follower's own groups relieve it five times
+// The leader's whole excess may come from this group. A follower's own groups unload it five times
 // as cheaply, so this group takes on only a proportional share.
-void AddReliefGoal(const LoadModel& model, const GroupLoad& group, std::vector<ShedGoal>& goals) {
+void AddLoadTransferGoal(const LoadModel& model, const GroupLoad& group,
+                         std::vector<ShedGoal>& goals) {
   const ClusterMeans& means = model.means();
   const double group_load = group.rates.GetLeaderLoad();
   double load = 0;
   for (const Peer& member : group.route.members) {
+    if (!model.NeedsLoadTransfer(member.id)) continue;
     const double node_load = model.GetLoad(member.id);
-    if (node_load <= means.GetOverloadThreshold()) continue;
     const double fraction = member.id == group.route.leader ? 1 : group_load / node_load;
     load = std::max(load, std::min(fraction * (node_load - means.node_load), group_load));
   }
   if (load < kMinPartLoad) return;
-  goals.push_back(MakeLoadGoal(MoveReason::kRelieve, load, means));
+  goals.push_back(MakeLoadGoal(MoveReason::kLoadTransfer, load, means));
   goals.back().urgent =
+      model.NeedsLoadTransfer(group.route.leader) &&
       model.GetLoad(group.route.leader) > kUrgentOverloadFactor * means.GetOverloadThreshold();
 }
 
@@ -124,6 +127,13 @@ void AddRebalanceGoal(const LoadModel& model, const GroupLoad& group, double sla
 
 }  // namespace
 
+std::string_view GetMoveReasonName(MoveReason reason) {
+  constexpr std::array<std::string_view, 9> kNames = {"relieve",  "rotate",  "rebalance",
+                                                      "evacuate", "scatter", "divide",
+                                                      "spread",   "gather",  "merge"};
+  return kNames.at(ToInteger(reason));
+}
+
 double GetRotationThresholdBytes(const ClusterMeans& means, std::uint64_t bucket_capacity_bytes) {
   return kRotateThreshold * means.node_data_bytes + kDataSlackBuckets * bucket_capacity_bytes;
 }
@@ -137,7 +147,7 @@ std::vector<ShedGoal> DecideShedGoals(const LoadModel& model, const GroupLoad& g
                           [&model](const Peer& member) { return model.IsBusy(member.id); })) {
     goals.push_back({.reason = MoveReason::kSpread, .urgent = true});
   }
-  AddReliefGoal(model, group, goals);
+  AddLoadTransferGoal(model, group, goals);
   if (model.FindMaximum(&LoadModel::GetDataBytes, group.route.members) >
       std::min(kNegligibleDataBuckets * bucket_capacity_bytes, kMaxNegligibleDataBytes)) {
     AddRotationGoal(model, group, GetRotationThresholdBytes(model.means(), bucket_capacity_bytes),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "placement/load_model.h"
@@ -19,15 +20,19 @@ inline constexpr double kMinHotTailWritesPerSecond = 1000;
 
 // The numeric values are part of the wire format.
 enum class MoveReason : std::uint8_t {
-  kRelieve,    // A member carries more than its share of the load.
-  kRotate,     // A member holds more than its share of the data, and is still growing fast.
-  kRebalance,  // A member holds more data than rotation will even out soon.
-  kEvacuate,   // The group is surplus.
-  kScatter,    // A split under the `scatter` policy.
-  kDivide,     // Most of the cluster's writes went to one group. See PlanDivision.
-  kSpread,     // A hot spot saturates a member. See PlanSpreads.
-  kGather,     // A spread tail has cooled. See FindCoolTails.
+  kLoadTransfer,  // See LoadModel::NeedsLoadTransfer.
+  kRotate,        // A member holds more than its share of the data, and is still growing fast.
+  kRebalance,     // A member holds more data than rotation will even out soon.
+  kEvacuate,      // The group is surplus.
+  kScatter,       // A split under the `scatter` policy.
+  kDivide,        // Most of the cluster's writes went to one group. See PlanDivision.
+  kSpread,        // A hot spot saturates a member. See PlanSpreads.
+  kSlotMerge,     // A spread tail has cooled. See FindCoolTails.
+  kBucketMerge,   // A nearly empty bucket joins its neighbor. See FindStrandedBuckets.
 };
+
+// Returns the name of `reason` in logs and metrics.
+std::string_view GetMoveReasonName(MoveReason reason);
 
 struct GroupLoad {
   GroupRoute route;
@@ -47,7 +52,7 @@ struct RangeMove {
 
 // What a group should give away: up to `load` in parts of about `part_load`, or else `size_bytes`.
 struct ShedGoal {
-  MoveReason reason = MoveReason::kRelieve;
+  MoveReason reason = MoveReason::kLoadTransfer;
   double load = 0;
   double part_load = 0;
   std::uint64_t size_bytes = 0;
@@ -55,7 +60,7 @@ struct ShedGoal {
   bool urgent = false;
   // The next round need not wait for rates to settle or leave the disks idle.
   bool continuous = false;
-  std::string tail_end;  // For kGather: the high bound of the tail.
+  std::string tail_end;  // For kSlotMerge: the high bound of the tail.
 };
 
 // A node with more data should grow slower than the mean.

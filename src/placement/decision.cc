@@ -16,9 +16,6 @@ constexpr Duration kSettlingTime = 3s;
 constexpr Duration kElectionSettlingTime = 2s;
 // A route that is popular again within this time finds its tail still spread.
 constexpr Duration kCoolingTime = 2min;
-// Elections ignore load, so leaderships may move for this long after a node has won one or the
-// nodes have changed. At other times only ranges move, and a steady cluster holds no election.
-constexpr Duration kTransferPeriod = 60s;
 // Just under the interval at which members exchange their loads.
 constexpr Duration kTransferInterval = 900ms;
 // Several nodes see the same underused peer, so one that is not busy takes one chance in this many.
@@ -65,7 +62,7 @@ class GroupPlanner {
                std::mt19937_64& random, Actions& actions)
       : node_(node), group_(group), history_(history), random_(random), actions_(actions) {}
 
-  // A follower only records its goals, so that a change of leader does not postpone a gather.
+  // A follower only records its goals, so that a change of leader does not postpone a slot merge.
   void PlanActions() {
     ExpireHistory();
     load_.rotation_age = GetAge({.reason = MoveReason::kRotate});
@@ -114,7 +111,7 @@ class GroupPlanner {
       goals = DecideShedGoals(node_.model, load_, node_.settings.bucket_capacity_bytes);
     }
     for (const CoolTail& tail : cool_tails_) {
-      goals.push_back({.reason = MoveReason::kGather, .tail_end = tail.range.high});
+      goals.push_back({.reason = MoveReason::kSlotMerge, .tail_end = tail.range.high});
     }
     return goals;
   }
@@ -143,7 +140,7 @@ class GroupPlanner {
         history_.division_time > now_ - kSettlingTime) {
       return false;
     }
-    if (goal.reason == MoveReason::kGather) return GetAge(goal) >= kCoolingTime;
+    if (goal.reason == MoveReason::kSlotMerge) return GetAge(goal) >= kCoolingTime;
     return goal.urgent || (GetAge(goal) >= kSettlingTime &&
                            (goal.continuous || now_ - history_.last_move_time >= kSettlingTime));
   }
@@ -164,7 +161,7 @@ class GroupPlanner {
     if (history_.division_time) {
       subtree = history_.subtree;
     } else {
-      for (const GroupRoute* target : SampleGroups(means_.group_count)) {
+      for (const GroupRoute* target : SampleGroups(MoveReason::kDivide, means_.group_count)) {
         subtree.push_back(target->group);
       }
     }
@@ -196,10 +193,11 @@ class GroupPlanner {
       actions_.retirements.push_back(id);
       return true;
     }
-    if (goal.reason == MoveReason::kGather) {
+    if (goal.reason == MoveReason::kSlotMerge) {
       for (const CoolTail& tail : cool_tails_) {
         if (tail.range.high != goal.tail_end) continue;
-        actions_.gathers.push_back({id, SelectGatheredRange(profile, tail.range), tail.target_key});
+        actions_.slot_merges.push_back(
+            {id, SelectSlotMergeRange(profile, tail.range), tail.target_key});
       }
       return true;
     }
@@ -209,11 +207,11 @@ class GroupPlanner {
                                            : ListLoadParts(profile, means_, goal, GetAge(goal));
     std::erase_if(candidates, [&](const RangeMove& move) { return IsHeld(move.range, goal); });
     return AddMoves(AssignTargets(node_.model, load_, goal, candidates,
-                                  SampleGroups(kSampledTargetCount),
+                                  SampleGroups(goal.reason, kSampledTargetCount),
                                   node_.settings.bucket_capacity_bytes));
   }
 
-  // Moving a cool tail would restart the wait for its gather.
+  // Moving a cool tail would restart the wait for its slot merge.
   bool IsHeld(const KeyRange& range, const ShedGoal& goal) const {
     const auto overlaps = [&range](const KeyRange& other) { return range.Overlaps(other); };
     return history_.cut_times.contains(range.high) ||
@@ -234,8 +232,8 @@ class GroupPlanner {
     return !plan.empty();
   }
 
-  std::vector<const GroupRoute*> SampleGroups(std::size_t count) {
-    return SampleTargets(node_.model.nodes(), node_.routes, node_.topology, load_.route.group,
+  std::vector<const GroupRoute*> SampleGroups(MoveReason reason, std::size_t count) {
+    return SampleTargets(node_.model.nodes(), node_.routes, node_.topology, load_.route, reason,
                          count, random_);
   }
 
@@ -251,19 +249,13 @@ class GroupPlanner {
   GroupLoad load_ = group_.load;
 };
 
-// Forgets the groups that the node has left, and notes changes of leaders and nodes.
+// Forgets the groups that the node has left, and notes new leaderships.
 void RecordChanges(const NodeSnapshot& node, NodeHistory& history) {
-  const std::size_t node_count = node.topology.eligible_node_count;
-  if (std::exchange(history.eligible_node_count, node_count) != node_count) {
-    history.last_change_time = node.now;
-  }
   std::map<GroupId, GroupHistory> previous = std::exchange(history.groups, {});
   for (const GroupSnapshot& group : node.groups) {
     const GroupId id = group.load.route.group;
     GroupHistory& entry = history.groups[id] = std::move(previous[id]);
-    if (group.is_leader && !entry.leadership_start_time) {
-      entry.leadership_start_time = history.last_change_time = node.now;
-    }
+    if (group.is_leader && !entry.leadership_start_time) entry.leadership_start_time = node.now;
   }
 }
 
@@ -272,15 +264,16 @@ std::vector<LeaderTransfer> DecideTransfers(const NodeSnapshot& node, NodeHistor
   if (node.now < history.next_transfer_time) return {};
   history.next_transfer_time = node.now + kTransferInterval;
   const bool may_lead = MayLead(node.model.nodes(), node.self);
-  const bool follows_change = node.now - history.last_change_time < kTransferPeriod;
   std::vector<LeaderTransfer> transfers;
   for (const GroupSnapshot& group : node.groups) {
-    // A transfer would abort the group's moves, or stall the many clients of its relays.
-    const bool may_move = follows_change && group.moving_ranges.empty() && !group.has_relays;
-    if (!group.is_leader || (may_lead && !may_move)) continue;
+    // A transfer would abort the group's moves.
+    if (!group.is_leader || (may_lead && !group.moving_ranges.empty())) continue;
     const std::optional<LeaderTransfer> transfer =
         PlanTransfer(node.model, node.topology, group.load, group.successors);
-    if (transfer) transfers.push_back(*transfer);
+    // It also stalls the many clients of a group's relays.
+    if (!transfer || (group.has_relays && transfer->reason == TransferReason::kLeaderCount))
+      continue;
+    transfers.push_back(*transfer);
   }
   const bool was_imbalanced = std::exchange(history.is_imbalanced, !transfers.empty());
   if (!may_lead || transfers.empty()) return transfers;

@@ -11,7 +11,7 @@
 #include "placement/target_selection.h"
 
 // The balancer's one decision: which leaderships a node transfers, and which ranges it moves,
-// spreads and gathers. Reads no clock and performs no I/O.
+// spreads and merges. Reads no clock and performs no I/O.
 namespace rpstore::placement {
 
 // One of the node's replicas.
@@ -59,13 +59,11 @@ struct GroupHistory {
 // What one decision passes to the next.
 struct NodeHistory {
   std::map<GroupId, GroupHistory> groups;
-  std::size_t eligible_node_count = 0;
-  TimePoint last_change_time;  // Of that count, or of the groups that the node leads.
   TimePoint next_transfer_time;
   bool is_imbalanced = false;  // Whether a transfer was a gain when they were last considered.
 };
 
-struct Gather {
+struct SlotMerge {
   GroupId group{};
   KeyRange range;
   std::string target_key;  // Its owner receives `range`.
@@ -74,7 +72,7 @@ struct Gather {
 struct Actions {
   std::vector<LeaderTransfer> transfers;
   std::vector<PlannedMove> moves;  // Including spreads.
-  std::vector<Gather> gathers;
+  std::vector<SlotMerge> slot_merges;
   std::vector<GroupId> retirements;
 };
 

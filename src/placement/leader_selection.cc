@@ -1,15 +1,36 @@
 #include "placement/leader_selection.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace rpstore::placement {
 namespace {
 
+using std::chrono::milliseconds;
+
 // Each leadership counts as this much load, so that idle groups are balanced too.
 constexpr double kLoadPerLeadership = kMinPartLoad;
-// A target must stay below this fraction of the leader's load, so that noise cannot move it back.
+// A target must stay below this fraction of the leader's load.
 constexpr double kMaxSuccessorLoadFraction = 0.85;
+// Every client of a group pays for its transfer with a forward, which a burst does not justify.
+constexpr std::uint32_t kMinCongestionSeconds = 4;
+// A longer stall can cost a node its leaderships, and one stall predicts another.
+constexpr milliseconds kToleratedStall{200};
+constexpr milliseconds kMaxStallAllowance{400};
+// A stall is common if one node in this many has had it, and at least two.
+constexpr std::size_t kNodesPerCommonStall = 10;
+
+bool IsReliableSuccessor(const NodeLoad& load) {
+  return milliseconds(load.longest_stall_ms) <= kToleratedStall && !load.has_shed_leadership &&
+         load.congestion_seconds == 0;
+}
+
+TransferReason SelectReason(const LoadModel& model, NodeId leader) {
+  if (!MayLead(model.nodes(), leader)) return TransferReason::kIneligible;
+  return model.GetCongestionSeconds(leader) > kMinCongestionSeconds ? TransferReason::kCongestion
+                                                                    : TransferReason::kLeaderCount;
+}
 
 }  // namespace
 
@@ -18,22 +39,29 @@ std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topolog
                                            const std::vector<NodeId>& successors) {
   const NodeMap& nodes = model.nodes();
   const NodeId leader = group.route.leader;
-  const bool may_stay = MayLead(nodes, leader);
+  const TransferReason reason = SelectReason(model, leader);
   // A hot group makes any leader hot, and a transfer stalls its many clients.
-  if (may_stay && model.means().IsHot(group.rates)) return std::nullopt;
+  if (reason != TransferReason::kIneligible && model.means().IsHot(group.rates))
+    return std::nullopt;
+  const double moved_load = group.rates.GetLeaderLoad() - group.rates.GetFollowerLoad();
+  if (reason == TransferReason::kCongestion && moved_load < kMinPartLoad) return std::nullopt;
   const auto get_load = [&](NodeId node) {
     return model.GetLoad(node) + kLoadPerLeadership * topology.GetLeaderCount(node);
   };
   const auto get_rank = [&](NodeId node) {
     return std::pair(!MayLead(nodes, node), get_load(node));
   };
-  const double moved_load = group.rates.GetLeaderLoad() - group.rates.GetFollowerLoad();
   const auto is_acceptable = [&](NodeId node) {
     if (!IsEligible(nodes, leader)) return IsEligible(nodes, node);
-    return MayLead(nodes, node) &&
-           (!may_stay || (topology.GetLeaderCount(node) < topology.GetLeaderCount(leader) &&
-                          get_load(node) + kLoadPerLeadership + moved_load <
-                              kMaxSuccessorLoadFraction * get_load(leader)));
+    if (!MayLead(nodes, node)) return false;
+    if (reason == TransferReason::kIneligible) return true;
+    if (reason == TransferReason::kLeaderCount &&
+        topology.GetLeaderCount(node) + 2 > topology.GetLeaderCount(leader)) {
+      return false;
+    }
+    return IsReliableSuccessor(nodes.at(node).load) &&
+           get_load(node) + kLoadPerLeadership + moved_load <
+               kMaxSuccessorLoadFraction * get_load(leader);
   };
   std::optional<NodeId> target;
   for (const NodeId node : successors) {
@@ -43,7 +71,21 @@ std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topolog
   return LeaderTransfer{group.route.group,
                         *target,
                         {{leader, -moved_load}, {*target, moved_load}},
-                        std::max(get_load(leader) - moved_load, get_load(*target) + moved_load)};
+                        std::max(get_load(leader) - moved_load, get_load(*target) + moved_load),
+                        reason};
+}
+
+Duration ComputeStallAllowance(const NodeMap& nodes) {
+  std::vector<milliseconds> stalls;
+  for (const auto& [id, node] : nodes) {
+    if (IsEligible(node)) stalls.emplace_back(node.load.longest_stall_ms);
+  }
+  const std::size_t rank = std::max<std::size_t>(2, stalls.size() / kNodesPerCommonStall);
+  if (stalls.size() < rank) return {};
+  const auto common_stall = stalls.begin() + static_cast<std::ptrdiff_t>(rank - 1);
+  std::ranges::nth_element(stalls, common_stall, std::greater());
+  // A stall of twice the common length is rare.
+  return std::clamp(2 * *common_stall - kToleratedStall, milliseconds(0), kMaxStallAllowance);
 }
 
 }  // namespace rpstore::placement

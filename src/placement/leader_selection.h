@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <vector>
 
@@ -8,11 +9,21 @@
 // Which follower should take over a leadership.
 namespace rpstore::placement {
 
+// A node that has given a leadership away because of congestion takes none for this long.
+inline constexpr Duration kLeadershipHoldOffTime = std::chrono::minutes(2);
+
+enum class TransferReason : std::uint8_t {
+  kIneligible,  // See MayLead.
+  kCongestion,
+  kLeaderCount,  // The target leads at least two groups fewer.
+};
+
 struct LeaderTransfer {
   GroupId group{};
   NodeId target{};
   LoadChanges changes;
   double resulting_load = 0;  // Of the old or the new leader, whichever has more.
+  TransferReason reason = TransferReason::kLeaderCount;
 };
 
 // Only a follower can be replaced, so a node with disk pressure should not lead.
@@ -20,10 +31,16 @@ inline bool MayLead(const NodeMap& nodes, NodeId node) {
   return IsEligible(nodes, node) && !HasDiskPressure(nodes.at(node));
 }
 
-// Returns the transfer of `group` to the least loaded of `successors`, if that is a clear gain or
-// the leader may not lead.
+// Returns the transfer of `group` to the least loaded acceptable one of `successors`, if there is a
+// TransferReason. A leadership cannot move back and forth: a transfer by count lowers the sum of
+// the squared counts, and a node that has stalled or shed a leadership takes one only from an
+// ineligible node.
 std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topology& topology,
                                            const GroupLoad& group,
                                            const std::vector<NodeId>& successors);
+
+// Returns by how much the election timeout must grow to outlast the stalls that are common among
+// `nodes`. It is zero unless several nodes stall, so that one faulty node slows no failover.
+Duration ComputeStallAllowance(const NodeMap& nodes);
 
 }  // namespace rpstore::placement

@@ -10,8 +10,11 @@ constexpr double kOverloadMargin = 0.1;
 constexpr double kLightLoadMargin = 0.5;
 // Of a relayed tail with about 7,000 writes per second and their scans.
 constexpr double kMinHotLoad = 2000;
-// A busy node with less load is busy with other programs, and no move would relieve it.
+// A busy node with less load is busy with other programs, and no move would change that.
 constexpr double kMinLoadOfBusyNode = 300;
+// A congested node with an ordinary load is on a slow machine, or its host is contended. Its
+// leaderships leave, but contention mostly ends sooner than this, and a move would then be wasted.
+constexpr std::uint32_t kSlowMachineSeconds = 60;
 constexpr double kMinRelativeFreeSpace = 0.75;
 constexpr double kMaxDiskWeight = 100;
 
@@ -96,16 +99,23 @@ double LoadModel::GetSampledLoad(const NodeLoad& sample) const {
     return ComputeNodeLoad(sample);
   // Beside idle machines, any busy one would seem to have most of the cluster's work.
   const double overload_utilization = (1 + kOverloadMargin) * std::max(means_.utilization, 0.5);
-  // A relief moves the whole excess, so a steeper function would overload its targets in turn. See
-  // journal/insert-cpu.md.
+  // A load transfer moves the whole excess, so a steeper function would overload its targets in
+  // turn. See journal/insert-cpu.md.
   return std::max(ComputeNodeLoad(sample),
                   means_.GetOverloadThreshold() * utilization / overload_utilization);
 }
 
 double LoadModel::GetLoad(NodeId node) const {
-  const auto correction = corrections_.find(node);
-  return std::max(0.0, GetSampledLoad(GetSample(node)) +
-                           (correction == corrections_.end() ? 0 : correction->second));
+  return std::max(0.0, GetSampledLoad(GetSample(node)) + GetCorrection(node));
+}
+
+bool LoadModel::NeedsLoadTransfer(NodeId node) const {
+  const NodeLoad sample = GetSample(node);
+  if (sample.congestion_seconds == 0) return false;
+  const double load = sample.congestion_seconds > kSlowMachineSeconds
+                          ? GetLoad(node)
+                          : ComputeNodeLoad(sample) + GetCorrection(node);
+  return load > std::max(means_.GetOverloadThreshold(), kMinLoadOfBusyNode);
 }
 
 double LoadModel::GetUtilization(NodeId node) const {
@@ -140,7 +150,12 @@ double LoadModel::FindMaximum(double (LoadModel::*getter)(NodeId) const,
 
 NodeLoad LoadModel::GetSample(NodeId node) const {
   const auto found = nodes_.find(node);
-  return found == nodes_.end() ? NodeLoad{} : found->second.load;
+  return found == nodes_.end() || !found->second.up ? NodeLoad{} : found->second.load;
+}
+
+double LoadModel::GetCorrection(NodeId node) const {
+  const auto found = corrections_.find(node);
+  return found == corrections_.end() ? 0 : found->second;
 }
 
 }  // namespace rpstore::placement

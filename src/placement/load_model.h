@@ -70,7 +70,8 @@ struct ClusterMeans {
   }
   // Corrects the means for evidence, newer than the samples, of at least this total rate.
   void RaiseTotalWritesPerSecond(double writes_per_second);
-  // A node with more load gives some away. The margin is relatively smaller on a busy cluster.
+  // A congested node with more load gives some away. The margin is relatively smaller on a busy
+  // cluster.
   double GetOverloadThreshold() const;
   // Returns whether a tail or group with `rates` is too much for one leader.
   bool IsHot(const RequestRates& rates) const;
@@ -90,7 +91,7 @@ LoadChanges ComputeLoadChanges(const GroupRoute& source, const GroupRoute& targe
                                const RequestRates& rates);
 
 // The gossiped samples, corrected for moves that they do not reflect yet. `nodes` outlives the
-// model. A node that is not in it has no load and no data.
+// model. A node that is down or not in it has no load and no data.
 class LoadModel {
  public:
   LoadModel(const NodeMap& nodes, const ClusterMeans& means) : nodes_(nodes), means_(means) {}
@@ -101,7 +102,12 @@ class LoadModel {
   double GetLoad(NodeId node) const;
   // Returns the measured busy fraction of the node, scaled by the corrections.
   double GetUtilization(NodeId node) const;
+  std::uint32_t GetCongestionSeconds(NodeId node) const {
+    return GetSample(node).congestion_seconds;
+  }
   bool IsBusy(NodeId node) const { return GetUtilization(node) > kMaxUtilization; }
+  // Returns whether requests wait at the node, and would wait less if it gave load to others.
+  bool NeedsLoadTransfer(NodeId node) const;
   void AddLoad(NodeId node, double load) { corrections_[node] += load; }
   void AddLoad(const LoadChanges& changes) {
     for (const LoadChange& change : changes) AddLoad(change.node, change.load);
@@ -120,6 +126,7 @@ class LoadModel {
 
  private:
   NodeLoad GetSample(NodeId node) const;
+  double GetCorrection(NodeId node) const;
   // Exceeds the counted requests on a machine that is slow, or busy with other work.
   double GetSampledLoad(const NodeLoad& sample) const;
 

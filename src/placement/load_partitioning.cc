@@ -51,8 +51,8 @@ constexpr ByteAllowance kDivisionMoveAllowance{1 << 20, 120};
 
 ByteAllowance SelectHistoryAllowance(const ShedGoal& goal) {
   if (!goal.urgent) return kHistoryAllowance;
-  return goal.reason == MoveReason::kRelieve ? kUrgentHistoryAllowance
-                                             : kUrgentRotationHistoryAllowance;
+  return goal.reason == MoveReason::kLoadTransfer ? kUrgentHistoryAllowance
+                                                  : kUrgentRotationHistoryAllowance;
 }
 
 double GetLoadPerByte(const RangeMove& move) {
@@ -244,10 +244,10 @@ std::vector<RangeMove> ListLoadParts(const GroupProfile& profile, const ClusterM
                                      const ShedGoal& goal, Duration goal_age) {
   if (profile.spots.empty()) return {};
   ByteAllowance move_allowance = kMoveAllowance;
-  if (goal.reason == MoveReason::kRelieve) {
+  if (goal.reason == MoveReason::kLoadTransfer) {
     move_allowance.seconds += kAllowanceGrowth * std::chrono::duration<double>(goal_age).count();
   }
-  const bool is_urgent_relief = goal.urgent && goal.reason == MoveReason::kRelieve;
+  const bool is_urgent_transfer = goal.urgent && goal.reason == MoveReason::kLoadTransfer;
   const Duration hold_time = goal.urgent ? kUrgentHoldTime : kMoveHoldTime;
   std::vector<RangeMove> parts =
       LoadPartitioner(profile, goal.part_load, SelectHistoryAllowance(goal))
@@ -258,7 +258,7 @@ std::vector<RangeMove> ListLoadParts(const GroupProfile& profile, const ClusterM
   const double busiest_rate = busiest.rates.writes_per_second;
   const bool has_just_arrived =
       FindBucketStats(profile.buckets, busiest.cut_key)->time_since_arrival <
-      (is_urgent_relief ? kMoveHoldTime : hold_time);
+      (is_urgent_transfer ? kMoveHoldTime : hold_time);
   const bool holds_busiest = busiest.kind == HotSpot::Kind::kFixed &&
                              busiest_rate > kMinHotTailLoadFraction * means.node_load &&
                              (has_just_arrived || (busiest_rate > kMinHotTailWritesPerSecond &&

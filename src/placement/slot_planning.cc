@@ -14,9 +14,9 @@ namespace {
 // A tail is cut this far ahead of its insertion point, so that a busy source has few records to
 // copy.
 constexpr std::chrono::seconds kSpreadLeadTime{1};
-// Gathered slots carry at most this fraction of the load that would spread them again.
-constexpr double kGatherLoadFraction = 0.5;
-constexpr double kMaxGatheredBytes = 64 << 10;
+// Merged slots carry at most this fraction of the load that would spread them again.
+constexpr double kSlotMergeLoadFraction = 0.5;
+constexpr double kMaxSlotMergeBytes = 64 << 10;
 
 // Returns the keys from range.low on that share a prefix with it, for the shortest prefix that
 // keeps them in `range`. A spread tail has this form, which distinguishes it from spread history
@@ -81,7 +81,7 @@ bool IsSpreadTail(const BucketDescriptor& bucket) {
 }
 
 // Siblings form aligned blocks of 2^n slots, and each hands its slots to the owner of its block's
-// first slot. That owner never gives them away, so concurrent gathers cannot form a cycle.
+// first slot. That owner never gives them away, so concurrent merges cannot form a cycle.
 std::vector<CoolTail> FindCoolTails(const std::vector<BucketStats>& buckets,
                                     const ClusterMeans& means) {
   std::vector<CoolTail> tails;
@@ -92,7 +92,7 @@ std::vector<CoolTail> FindCoolTails(const std::vector<BucketStats>& buckets,
     const auto is_block_cool = [&](int block_size) {
       RequestRates rates;
       rates.Add({bucket.writes_per_second, 0, bucket.sent_bytes_per_second},
-                block_size / kGatherLoadFraction / held.size());
+                block_size / kSlotMergeLoadFraction / held.size());
       return !means.IsHot(rates);
     };
     int block_size = kSlotCount;
@@ -104,14 +104,14 @@ std::vector<CoolTail> FindCoolTails(const std::vector<BucketStats>& buckets,
   return tails;
 }
 
-KeyRange SelectGatheredRange(const GroupProfile& profile, const KeyRange& tail) {
+KeyRange SelectSlotMergeRange(const GroupProfile& profile, const KeyRange& tail) {
   KeyRange range = tail;
   // A bisection on one byte at a time finds the highest key with more than the limit above it.
   for (std::string key;
-       key.size() < kMaxKeyBytes && profile.estimate_bytes(range) > 2 * kMaxGatheredBytes;) {
+       key.size() < kMaxKeyBytes && profile.estimate_bytes(range) > 2 * kMaxSlotMergeBytes;) {
     AppendHighestByte(key, [&](const std::string& low) {
       return low < tail.high &&
-             profile.estimate_bytes({std::max(low, tail.low), tail.high}) > kMaxGatheredBytes;
+             profile.estimate_bytes({std::max(low, tail.low), tail.high}) > kMaxSlotMergeBytes;
     });
     range.low = std::max(key, tail.low);
   }

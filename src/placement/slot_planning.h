@@ -5,7 +5,7 @@
 
 #include "placement/load_partitioning.h"
 
-// When a hot spot is spread over the hash slots of several groups, and when it is gathered again.
+// When a hot spot is spread over the hash slots of several groups, and when they merge again.
 // Keys are uniform over the slots, so each sibling infers the whole spot's load from its own share
 // and decides alone.
 namespace rpstore::placement {
@@ -25,6 +25,6 @@ struct CoolTail {
 std::vector<CoolTail> FindCoolTails(const std::vector<BucketStats>& buckets,
                                     const ClusterMeans& means);
 // Returns the nearly empty end of `tail`. The records below it stay spread.
-KeyRange SelectGatheredRange(const GroupProfile& profile, const KeyRange& tail);
+KeyRange SelectSlotMergeRange(const GroupProfile& profile, const KeyRange& tail);
 
 }  // namespace rpstore::placement

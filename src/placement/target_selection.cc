@@ -18,7 +18,7 @@ constexpr double kMaxTargetDataFraction = 0.9;
 constexpr double kMaxTargetUtilizationFraction = 0.85;
 // A move must remove this fraction of some node's load above the mean. Otherwise the node of an
 // indivisible hot tail would give away everything else for no noticeable gain.
-constexpr double kMinReliefFraction = 0.02;
+constexpr double kMinRemovedExcessFraction = 0.02;
 // A target may turn out this much busier than the source assumed.
 constexpr double kSampleErrorFactor = 1.1;
 constexpr double kSecondaryScoreWeight = 0.1;
@@ -26,17 +26,37 @@ constexpr double kSecondaryScoreWeight = 0.1;
 constexpr double kScoreExponent = 8;
 
 bool IsForLoad(MoveReason reason) {
-  return reason == MoveReason::kRelieve || reason == MoveReason::kSpread;
+  return reason == MoveReason::kLoadTransfer || reason == MoveReason::kSpread;
 }
 
-// Returns the highest current load of the nodes that `changes` relieve noticeably, or 0.
-double FindRelievedLoad(const LoadModel& model, const LoadChanges& changes) {
+bool IsDown(const NodeMap& nodes, NodeId node) {
+  const auto found = nodes.find(node);
+  return found != nodes.end() && !found->second.up;
+}
+
+bool CanTakeRange(const NodeMap& nodes, const GroupRoute& group, bool allows_down_member) {
+  std::size_t down_count = 0;
+  for (const Peer& member : group.members) {
+    const auto node = nodes.find(member.id);
+    if (node == nodes.end() || node->second.mode != NodeMode::kActive ||
+        HasDiskPressure(node->second)) {
+      return false;
+    }
+    if (!node->second.up) ++down_count;
+  }
+  return down_count == 0 ||
+         (allows_down_member && down_count == 1 && group.members.size() >= kReplicasPerGroup &&
+          IsEligible(nodes, group.leader));
+}
+
+// Returns the highest current load of the nodes whose load `changes` lower noticeably, or 0.
+double FindSourceLoad(const LoadModel& model, const LoadChanges& changes) {
   double maximum = 0;
   for (const LoadChange& change : changes) {
     if (change.load >= 0) continue;
     const double load = model.GetLoad(change.node);
     const double excess = load - model.means().node_load;
-    if (excess > 0 && -change.load >= kMinReliefFraction * excess)
+    if (excess > 0 && -change.load >= kMinRemovedExcessFraction * excess)
       maximum = std::max(maximum, load);
   }
   return maximum;
@@ -51,22 +71,22 @@ double FindResultingLoad(const LoadModel& model, const LoadChanges& changes) {
   return maximum;
 }
 
-// Returns RangeOffer::max_node_load, which is 0 for a move by load that relieves no node.
+// Returns RangeOffer::max_node_load, which is 0 for a move by load that unloads no node.
 double ComputeLoadLimit(const LoadModel& model, MoveReason reason, double moved_load,
                         const LoadChanges& changes) {
   const double threshold = model.means().GetOverloadThreshold();
-  const double relieved_load = FindRelievedLoad(model, changes);
-  if (!IsForLoad(reason)) return std::max(threshold, relieved_load + kNegligibleNodeLoad);
+  const double source_load = FindSourceLoad(model, changes);
+  if (!IsForLoad(reason)) return std::max(threshold, source_load + kNegligibleNodeLoad);
   if (reason == MoveReason::kSpread) {
-    return std::min(kMaxTargetLoadFraction * relieved_load,
+    return std::min(kMaxTargetLoadFraction * source_load,
                     FindResultingLoad(model, changes) + moved_load / 2);
   }
   // A large part also causes load that is not attributed to it, such as the reads of its recent
   // history. Without an allowance for that, every node would look better than its current one.
   const double unattributed_load =
       moved_load > model.means().node_load ? moved_load / 2 : moved_load / 4;
-  return std::min({kMaxTargetLoadFraction * relieved_load,
-                   std::max(0.0, relieved_load - unattributed_load),
+  return std::min({kMaxTargetLoadFraction * source_load,
+                   std::max(0.0, source_load - unattributed_load),
                    std::max(threshold, kSampleErrorFactor * FindResultingLoad(model, changes))});
 }
 
@@ -76,7 +96,7 @@ std::optional<RangeOffer> MakeOffer(const LoadModel& model, const GroupLoad& sou
                                     const GroupRoute& target, std::uint64_t bucket_capacity_bytes) {
   const std::vector<Peer>& members = source.route.members;
   // Rotation would take the writes from a full target again.
-  if (goal.reason == MoveReason::kRelieve && !goal.urgent &&
+  if (goal.reason == MoveReason::kLoadTransfer && !goal.urgent &&
       model.FindMaximum(&LoadModel::GetDataBytes, target.members, members) >
           GetRotationThresholdBytes(model.means(), bucket_capacity_bytes)) {
     return std::nullopt;
@@ -115,20 +135,20 @@ bool HasRoomForRange(const NodeMap& nodes, const RangeOffer& offer, const GroupR
 }  // namespace
 
 std::vector<const GroupRoute*> SampleTargets(const NodeMap& nodes, const GroupMap& groups,
-                                             const Topology& topology, GroupId source,
-                                             std::size_t count, std::mt19937_64& random) {
-  const auto is_eligible = [&nodes](const Peer& member) {
-    return IsEligible(nodes, member.id) && !HasDiskPressure(nodes.at(member.id));
-  };
+                                             const Topology& topology, const GroupRoute& source,
+                                             MoveReason reason, std::size_t count,
+                                             std::mt19937_64& random) {
+  const bool allows_down_member =
+      (IsForLoad(reason) || reason == MoveReason::kDivide) &&
+      std::ranges::any_of(source.members, [&](const Peer& peer) { return IsDown(nodes, peer.id); });
   std::vector<GroupId> remaining = topology.retained_groups;
   std::vector<const GroupRoute*> targets;
   while (!remaining.empty() && targets.size() < count) {
     std::swap(remaining[random() % remaining.size()], remaining.back());
     const auto group = groups.find(remaining.back());
     remaining.pop_back();
-    if (group == groups.end() || group->first == source) continue;
-    const std::vector<Peer>& members = group->second.members;
-    if (std::all_of(members.begin(), members.end(), is_eligible)) targets.push_back(&group->second);
+    if (group == groups.end() || group->first == source.group) continue;
+    if (CanTakeRange(nodes, group->second, allows_down_member)) targets.push_back(&group->second);
   }
   return targets;
 }
@@ -143,6 +163,8 @@ double ScoreTarget(const LoadModel& model, const GroupRoute& target, MoveReason 
   for (const Peer& member : target.members) {
     double load = model.GetLoad(member.id);
     for (const LoadChange& change : changes) load += change.node == member.id ? change.load : 0;
+    // Otherwise a group would be preferred for having a member down.
+    if (IsDown(model.nodes(), member.id)) load += means.node_load;
     score +=
         std::pow(load_weight * load + data_weight * model.GetDataBytes(member.id), kScoreExponent);
   }
@@ -163,7 +185,8 @@ std::vector<PlannedMove> AssignTargets(LoadModel model, GroupLoad source, const 
     const RangeMove& move = candidates[index];
     const double load = move.rates.GetLeaderLoad();
     // A rotation may overshoot, or the busiest tail would never move.
-    if (goal.load > 0 && remaining_load <= (goal.reason == MoveReason::kRelieve ? load / 4 : 0))
+    if (goal.load > 0 &&
+        remaining_load <= (goal.reason == MoveReason::kLoadTransfer ? load / 4 : 0))
       continue;
     std::multimap<std::pair<std::size_t, double>, const GroupRoute*> ranking;
     for (const GroupRoute* target : targets) {
@@ -207,7 +230,7 @@ bool ShouldAcceptOffer(const LoadModel& model, const RangeOffer& offer, const Gr
   const bool has_less_data = find_maximum(&LoadModel::GetDataBytes) + offer.size_bytes <
                              kMaxTargetDataFraction * offer.source_node_data_bytes;
   switch (offer.reason) {
-    case MoveReason::kRelieve:
+    case MoveReason::kLoadTransfer:
       return has_spare_load && is_less_busy;
     case MoveReason::kSpread:
       return has_spare_load;
@@ -221,7 +244,8 @@ bool ShouldAcceptOffer(const LoadModel& model, const RangeOffer& offer, const Gr
       return target.rates.writes_per_second < offer.rates.writes_per_second;
     case MoveReason::kEvacuate:
     case MoveReason::kScatter:
-    case MoveReason::kGather:
+    case MoveReason::kSlotMerge:
+    case MoveReason::kBucketMerge:
       return true;
   }
   return false;

@@ -12,7 +12,7 @@
 namespace rpstore::placement {
 
 struct RangeOffer {
-  MoveReason reason = MoveReason::kRelieve;
+  MoveReason reason = MoveReason::kLoadTransfer;
   GroupId target{};
   GroupRoute source;
   RequestRates rates;
@@ -34,11 +34,13 @@ struct PlannedMove {
   std::deque<RangeOffer> offers;  // Best first.
 };
 
-// Returns up to `count` random groups, other than `source`, whose members can all take data. The
-// pointers are into `groups`.
+// Returns up to `count` random groups, other than `source`, that can take a range for `reason`. A
+// group with one member down takes only load, and only from a group that also has one down, so no
+// move lowers the number of a range's running replicas. The pointers are into `groups`.
 std::vector<const GroupRoute*> SampleTargets(const NodeMap& nodes, const GroupMap& groups,
-                                             const Topology& topology, GroupId source,
-                                             std::size_t count, std::mt19937_64& random);
+                                             const Topology& topology, const GroupRoute& source,
+                                             MoveReason reason, std::size_t count,
+                                             std::mt19937_64& random);
 
 // Returns a score for a move to `target` that causes `changes`. Lower is better.
 double ScoreTarget(const LoadModel& model, const GroupRoute& target, MoveReason reason,

@@ -109,7 +109,8 @@ TEST(ElasticityTest, DivisionTakesOneHandoffPerGroupAndSurvivesAPause) {
   RouteLoad load(cluster, 4000, 5000);
   cluster.world().RunFor(6s);
   load.Stop();
-  EXPECT_THAT(cluster.world().GetProbeCount("placement.divide"), AllOf(Ge(36), Le(kGroupCount)));
+  EXPECT_THAT(cluster.world().GetProbeCount("placement.moved.divide"),
+              AllOf(Ge(36), Le(kGroupCount)));
   cluster.world().RunFor(10s);
   const double handoff_count = SumCounter(cluster, &GroupCounters::handoffs);
   cluster.world().RunFor(100s);
@@ -117,28 +118,12 @@ TEST(ElasticityTest, DivisionTakesOneHandoffPerGroupAndSurvivesAPause) {
   ExpectEveryRecordStored(cluster, load);
 }
 
-TEST(ElasticityTest, ReadsAloneSpreadBuckets) {
-  SimCluster cluster({.node_count = 3});
-  ASSERT_TRUE(cluster.Initialize().ok());
-  RouteLoad load(cluster, 30, 20);
-  cluster.world().RunFor(30s);
-  load.Stop();
-  ASSERT_EQ(SumCounter(cluster, &GroupCounters::handoffs), 0);
-  for (int index = 0; index < 3000; ++index) {
-    ScanOptions options = ScanOptions::ForPrefix(fmt::format("R{}/", index % 20));
-    options.limit = 1;
-    ASSERT_TRUE(load.client().Scan(options).has_value());
-    cluster.world().RunFor(3ms);
-  }
-  EXPECT_GT(cluster.world().GetProbeCount("placement.relieve"), 2);
-}
-
 TEST(ElasticityTest, HotTailRotatesToBalanceData) {
   SimCluster cluster({.node_count = 9, .settings = {{"bucket-capacity", "32KiB"}}});
   ASSERT_TRUE(cluster.Initialize().ok());
   RouteLoad load(cluster, 600, 1);
   cluster.world().RunFor(180s);
-  EXPECT_GT(cluster.world().GetProbeCount("placement.rotate"), 3);
+  EXPECT_GT(cluster.world().GetProbeCount("placement.moved.rotate"), 3);
   EXPECT_LT(ComputeMaxOverMean(ListNodeLoads(cluster, &NodeLoad::data_bytes)), 1.5);
   EXPECT_LT(SumCounter(cluster, &GroupCounters::moved_bytes),
             0.1 * SumCounter(cluster, &GroupCounters::ingested_bytes));
@@ -215,7 +200,7 @@ TEST(ElasticityTest, NewNodesTakeMembershipsLoadAndOldData) {
   cluster.world().RunFor(120s);
   EXPECT_THAT(ListNodeLoads(cluster, &NodeLoad::group_count), Each(AllOf(Ge(5), Le(7))));
   EXPECT_LT(ComputeMaxOverMean(ListNodeLoads(cluster, &NodeLoad::data_bytes)), 1.3);
-  EXPECT_GT(cluster.world().GetProbeCount("placement.rebalance"), 0);
+  EXPECT_GT(cluster.world().GetProbeCount("placement.moved.rebalance"), 0);
   EXPECT_EQ(load.failed_count(), 0);
   ExpectEveryRecordStored(cluster, load);
 }

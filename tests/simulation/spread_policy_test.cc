@@ -1,4 +1,4 @@
-// The balancer spreads and gathers tails by itself, on machines with a finite CPU.
+// The balancer spreads tails and merges their slots by itself, on machines with a finite CPU.
 #include <gmock/gmock.h>
 
 #include <deque>
@@ -14,6 +14,15 @@ using namespace std::chrono_literals;
 
 class SpreadPolicyTest : public testing::Test {
  protected:
+  explicit SpreadPolicyTest(std::size_t zone_count = SimClusterOptions().zone_count)
+      : cluster_({.node_count = 12,
+                  .zone_count = zone_count,
+                  .settings = {},
+                  .configure_node = [](NodeOptions& options) {
+                    options.storage = {};
+                    options.group_limits = {};
+                  }}) {}
+
   void SetUp() override {
     ASSERT_TRUE(cluster_.Initialize().ok());
     cluster_.world().RunFor(10s);
@@ -60,11 +69,7 @@ class SpreadPolicyTest : public testing::Test {
     EXPECT_TRUE(cluster_.CheckHistory().ok());
   }
 
-  SimCluster cluster_{
-      {.node_count = 12, .settings = {}, .configure_node = [](NodeOptions& options) {
-         options.storage = {};
-         options.group_limits = {};
-       }}};
+  SimCluster cluster_;
   std::deque<RouteLoad> loads_;
 };
 
@@ -74,7 +79,7 @@ TEST_F(SpreadPolicyTest, TailThatOneGroupSustainsStaysWhole) {
   EXPECT_EQ(CountTailGroups(), 1);
 }
 
-TEST_F(SpreadPolicyTest, SaturatingTailSpreadsAndIsGatheredAfterCooling) {
+TEST_F(SpreadPolicyTest, SaturatingTailSpreadsAndMergesItsSlotsAfterCooling) {
   LimitCpus();
   StartHotRoute();
   RunLoad(5s, true);
@@ -85,7 +90,26 @@ TEST_F(SpreadPolicyTest, SaturatingTailSpreadsAndIsGatheredAfterCooling) {
   ExpectEveryRecordStored();
 }
 
-TEST_F(SpreadPolicyTest, OtherMovesDoNotPostponeTheGather) {
+class ZoneOutageSpreadTest : public SpreadPolicyTest {
+ protected:
+  ZoneOutageSpreadTest() : SpreadPolicyTest(/*zone_count=*/3) {}
+};
+
+TEST_F(ZoneOutageSpreadTest, SaturatingTailSpreadsWhileAZoneIsDownAndSurvivesTheLossOfAnother) {
+  for (std::size_t index = 0; index < 12; index += 3) cluster_.machine(index).Crash();
+  cluster_.world().RunFor(10s);
+  LimitCpus(/*cost_percent=*/130);  // A leader has one follower less to serve.
+  StartHotRoute();
+  RunLoad(5s, true);
+  EXPECT_GE(CountTailGroups(), 2);
+  for (RouteLoad& load : loads_) load.Stop();
+  for (std::size_t index = 0; index < 12; index += 3) ASSERT_TRUE(cluster_.StartNode(index).ok());
+  ASSERT_TRUE(cluster_.WaitUntilFullyReplicated(30s).ok());
+  for (std::size_t index = 1; index < 12; index += 3) cluster_.DestroyNode(index);
+  ExpectEveryRecordStored();
+}
+
+TEST_F(SpreadPolicyTest, OtherMovesDoNotPostponeTheSlotMerge) {
   ASSERT_TRUE(cluster_.AddClient().Administer("config-set", {{"bucket-capacity", "64KiB"}}));
   LimitCpus();
   StartHotRoute();
@@ -97,7 +121,7 @@ TEST_F(SpreadPolicyTest, OtherMovesDoNotPostponeTheGather) {
   EXPECT_EQ(CountTailGroups(), 1);
 }
 
-TEST_F(SpreadPolicyTest, ChangesOfLeaderDoNotPostponeTheGather) {
+TEST_F(SpreadPolicyTest, ChangesOfLeaderDoNotPostponeTheSlotMerge) {
   LimitCpus();
   StartHotRoute();
   RunLoad(5s, true);
@@ -121,8 +145,8 @@ TEST_F(SpreadPolicyTest, PopularityThatChangesEvery20SecondsCausesNoOscillation)
     RunLoad(6s, true);
     RunLoad(20s, false);
   }
-  EXPECT_EQ(cluster_.world().GetProbeCount("placement.gather"), 0);
-  EXPECT_THAT(cluster_.world().GetProbeCount("placement.spread"),
+  EXPECT_EQ(cluster_.world().GetProbeCount("placement.moved.gather"), 0);
+  EXPECT_THAT(cluster_.world().GetProbeCount("placement.moved.spread"),
               testing::AllOf(testing::Ge(1), testing::Le(7)));
   ExpectEveryRecordStored();
 }
@@ -142,16 +166,16 @@ TEST_F(SpreadPolicyTest, HotRouteThatChangesEvery20SecondsIsSpreadOnlyOnItsFirst
     return cluster_.world().GetProbeCount(probe);
   };
   run_cycle();
-  const std::uint64_t spread_count = get_count("placement.spread");
-  const std::uint64_t relief_count = get_count("placement.relieve");
+  const std::uint64_t spread_count = get_count("placement.moved.spread");
+  const std::uint64_t load_transfer_count = get_count("placement.moved.relieve");
   const std::uint64_t transfer_count = get_count("lifecycle.leader_transfer");
   EXPECT_GE(spread_count, kRouteCount);
   for (int cycle = 0; cycle < 3; ++cycle) run_cycle();
-  EXPECT_EQ(get_count("placement.gather"), 0);
-  EXPECT_EQ(get_count("placement.spread"), spread_count);
+  EXPECT_EQ(get_count("placement.moved.gather"), 0);
+  EXPECT_EQ(get_count("placement.moved.spread"), spread_count);
   EXPECT_EQ(get_count("lifecycle.leader_transfer"), transfer_count);
   for (const RouteLoad& load : loads_) EXPECT_EQ(load.failed_count(), 0);
-  EXPECT_EQ(get_count("placement.relieve"), relief_count);
+  EXPECT_EQ(get_count("placement.moved.relieve"), load_transfer_count);
 }
 
 }  // namespace

@@ -36,6 +36,13 @@ class BalanceTest : public testing::Test {
     cluster_.GetNode(node).load.leader_writes_per_second += writes_per_second;
     if (node == 1) source_.rates.writes_per_second += writes_per_second;
   }
+  void SetCongestion(std::uint64_t node, std::uint32_t seconds) {
+    cluster_.GetNode(node).load.congestion_seconds = seconds;
+  }
+  std::vector<const GroupRoute*> ListTargets(MoveReason reason) {
+    return SampleTargets(cluster_.nodes, cluster_.groups, cluster_.GetTopology(), source_.route,
+                         reason, 8, cluster_.random);
+  }
   const GroupRoute* AddTarget(std::initializer_list<std::uint64_t> members) {
     return targets_.emplace_back(&cluster_.AddGroup(cluster_.ListPeers(members)));
   }
@@ -63,7 +70,30 @@ TEST_F(BalanceTest, BusyGroupOnAverageNodesHasNoGoal) {
   EXPECT_THAT(DecideGoals(), IsEmpty());
 }
 
+TEST_F(BalanceTest, LoadAboveTheMeanStaysWhileNoRequestWaits) {
+  AddLeaderWrites(1, 3600);
+  cluster_.GetNode(1).load.busy_percent = 85;
+  EXPECT_THAT(DecideGoals(), IsEmpty());
+}
+
+TEST_F(BalanceTest, CongestionThatTheLoadCannotExplainMovesNothing) {
+  for (auto& [id, node] : cluster_.nodes) node.load = {.reads_per_second = 1};
+  cluster_.GetNode(1).load = {.reads_per_second = 30, .busy_percent = 100};
+  source_.rates = {.reads_per_second = 30};
+  SetCongestion(1, 600);
+  EXPECT_THAT(DecideGoals(), IsEmpty());
+}
+
+TEST_F(BalanceTest, CongestedFollowerCausesALoadTransferUnlessItIsDown) {
+  AddLeaderWrites(2, 3600);
+  SetCongestion(2, 1);
+  EXPECT_THAT(DecideGoals(), ElementsAre(Field(&ShedGoal::reason, MoveReason::kLoadTransfer)));
+  cluster_.GetNode(2).up = false;
+  EXPECT_THAT(DecideGoals(), IsEmpty());
+}
+
 TEST_F(BalanceTest, OverloadedLeaderSpreadsDownToTheMean) {
+  SetCongestion(1, 1);
   AddLeaderWrites(1, 1800);
   EXPECT_THAT(DecideGoals(), ElementsAre(Field(&ShedGoal::urgent, false)));
   AddLeaderWrites(1, 1800);
@@ -75,7 +105,7 @@ TEST_F(BalanceTest, OverloadedLeaderSpreadsDownToTheMean) {
 TEST_F(BalanceTest, SpreadSkipsAPartThatOnlyMovesTheImbalance) {
   AddLeaderWrites(1, 2000);
   AddTarget({4, 5, 6});
-  const std::vector<PlannedMove> plan = PlanMoves(MoveReason::kRelieve, {1900, 900});
+  const std::vector<PlannedMove> plan = PlanMoves(MoveReason::kLoadTransfer, {1900, 900});
   ASSERT_EQ(plan.size(), 1);
   EXPECT_EQ(plan[0].move.rates.writes_per_second, 900);
 }
@@ -83,13 +113,13 @@ TEST_F(BalanceTest, SpreadSkipsAPartThatOnlyMovesTheImbalance) {
 TEST_F(BalanceTest, LargeTailDoesNotMoveForASmallGain) {
   AddLeaderWrites(1, 10000);
   AddTarget({4, 5, 6});
-  EXPECT_THAT(PlanMoves(MoveReason::kRelieve, {8000}), IsEmpty());
+  EXPECT_THAT(PlanMoves(MoveReason::kLoadTransfer, {8000}), IsEmpty());
 }
 
 TEST_F(BalanceTest, NodeOfAHotTailKeepsNegligibleParts) {
   AddLeaderWrites(1, 30000);
   AddTarget({4, 5, 6});
-  EXPECT_THAT(PlanMoves(MoveReason::kRelieve, {100}), IsEmpty());
+  EXPECT_THAT(PlanMoves(MoveReason::kLoadTransfer, {100}), IsEmpty());
 }
 
 TEST_F(BalanceTest, PartsGoToDifferentLeadersAndAvoidABusyFollower) {
@@ -98,7 +128,7 @@ TEST_F(BalanceTest, PartsGoToDifferentLeadersAndAvoidABusyFollower) {
   AddTarget({4, 5, 6});
   const GroupId first = AddTarget({7, 8, 9})->group;
   const GroupId second = AddTarget({10, 11, 12})->group;
-  const std::vector<PlannedMove> plan = PlanMoves(MoveReason::kRelieve, {1000, 1000});
+  const std::vector<PlannedMove> plan = PlanMoves(MoveReason::kLoadTransfer, {1000, 1000});
   ASSERT_EQ(plan.size(), 2);
   EXPECT_EQ(plan[0].offers[0].target, first);
   EXPECT_EQ(plan[1].offers[0].target, second);
@@ -107,20 +137,20 @@ TEST_F(BalanceTest, PartsGoToDifferentLeadersAndAvoidABusyFollower) {
 TEST_F(BalanceTest, TargetRefusesIfItIsBusierThanItsSample) {
   AddLeaderWrites(1, 10000);
   const GroupLoad target{*AddTarget({4, 5, 6})};
-  const RangeOffer offer = PlanMoves(MoveReason::kRelieve, {2000}).at(0).offers[0];
+  const RangeOffer offer = PlanMoves(MoveReason::kLoadTransfer, {2000}).at(0).offers[0];
   EXPECT_TRUE(ShouldAcceptOffer(BuildModel(), offer, target));
   AddLeaderWrites(4, 2000);
   EXPECT_FALSE(ShouldAcceptOffer(BuildModel(), offer, target));
 }
 
-TEST_F(BalanceTest, BusyTargetTakesAReliefOnlyIfItIsClearlyLessBusyButAlwaysASpread) {
+TEST_F(BalanceTest, BusyTargetTakesALoadTransferOnlyIfItIsClearlyLessBusyButAlwaysASpread) {
   AddLeaderWrites(1, 10000);
   for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = 100;
   const GroupLoad target{*AddTarget({4, 5, 6})};
-  EXPECT_THAT(PlanMoves(MoveReason::kRelieve, {2000}), IsEmpty());
+  EXPECT_THAT(PlanMoves(MoveReason::kLoadTransfer, {2000}), IsEmpty());
   EXPECT_EQ(PlanMoves(MoveReason::kSpread, {2000}).size(), 1);
   for (const std::uint64_t node : {4, 5, 6}) cluster_.GetNode(node).load.busy_percent = 80;
-  const RangeOffer offer = PlanMoves(MoveReason::kRelieve, {2000}).at(0).offers[0];
+  const RangeOffer offer = PlanMoves(MoveReason::kLoadTransfer, {2000}).at(0).offers[0];
   cluster_.GetNode(5).load.busy_percent = 90;
   EXPECT_FALSE(ShouldAcceptOffer(BuildModel(), offer, target));
 }
@@ -186,48 +216,84 @@ TEST_F(BalanceTest, RotationSkipsAGroupThatSharesTheFullMember) {
 
 TEST_F(BalanceTest, TargetsAreHealthyAndRankedByTheirWorstMember) {
   cluster_.groups.clear();
-  const GroupId source = cluster_.AddGroup(source_.route.members).group;
+  source_.route = cluster_.AddGroup(source_.route.members);
   const GroupRoute* full = AddTarget({4, 5, 6});
   const GroupRoute* average = AddTarget({7, 8, 9});
   AddTarget({10, 11, 12});
   cluster_.GetNode(4).load.data_bytes = 0;
   cluster_.GetNode(5).load.data_bytes = 7 * kGiB;
   cluster_.GetNode(12).up = false;
-  EXPECT_THAT(SampleTargets(cluster_.nodes, cluster_.groups, cluster_.GetTopology(), source, 8,
-                            cluster_.random),
-              testing::UnorderedElementsAre(average, full));
+  EXPECT_THAT(ListTargets(MoveReason::kSpread), testing::UnorderedElementsAre(average, full));
   EXPECT_LT(ScoreTarget(BuildModel(), *average, MoveReason::kRotate),
             ScoreTarget(BuildModel(), *full, MoveReason::kRotate));
 }
 
+TEST_F(BalanceTest, GroupWithAMemberDownTakesOnlyLoadAndOnlyFromAnotherSuchGroup) {
+  cluster_.groups.clear();
+  source_.route = cluster_.AddGroup(source_.route.members);
+  const GroupRoute* degraded = AddTarget({4, 5, 6});
+  AddTarget({7, 6, 9});
+  AddTarget({9, 7, 8});
+  AddTarget({10, 11, 9});
+  for (const std::uint64_t node : {6, 9}) cluster_.GetNode(node).up = false;
+  cluster_.GetNode(11).mode = NodeMode::kDraining;
+  EXPECT_THAT(ListTargets(MoveReason::kSpread), IsEmpty());
+  cluster_.GetNode(3).up = false;
+  for (const MoveReason reason :
+       {MoveReason::kSpread, MoveReason::kLoadTransfer, MoveReason::kDivide}) {
+    EXPECT_THAT(ListTargets(reason), ElementsAre(degraded));
+  }
+  for (const MoveReason reason :
+       {MoveReason::kRotate, MoveReason::kRebalance, MoveReason::kEvacuate, MoveReason::kScatter}) {
+    EXPECT_THAT(ListTargets(reason), IsEmpty());
+  }
+}
+
+TEST_F(BalanceTest, LastSampleOfADownMemberDoesNotBlockASpread) {
+  AddLeaderWrites(1, 10000);
+  AddLeaderWrites(6, 20000);
+  AddTarget({4, 5, 6});
+  EXPECT_THAT(PlanMoves(MoveReason::kSpread, {5000}), IsEmpty());
+  cluster_.GetNode(6).up = false;
+  EXPECT_EQ(PlanMoves(MoveReason::kSpread, {5000}).size(), 1);
+}
+
 TEST_F(BalanceTest, HotGroupSpreadsOnlyIfAMemberIsBusy) {
+  SetCongestion(1, 1);
   AddLeaderWrites(1, 30000);
   cluster_.GetNode(1).load.busy_percent = 50;
-  EXPECT_EQ(DecideGoals().at(0).reason, MoveReason::kRelieve);
+  EXPECT_EQ(DecideGoals().at(0).reason, MoveReason::kLoadTransfer);
   cluster_.GetNode(2).load.busy_percent = 90;
   EXPECT_EQ(DecideGoals().at(0).reason, MoveReason::kSpread);
 }
 
-TEST_F(BalanceTest, SlowMachineWithAnAverageRateGivesRangesAway) {
+TEST_F(BalanceTest, SlowMachineWithAnAverageRateGivesRangesAwayOnlyAfterLongCongestion) {
   for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = 50;
   cluster_.GetNode(1).load.busy_percent = 85;
-  EXPECT_THAT(DecideGoals(), ElementsAre(Field(&ShedGoal::reason, MoveReason::kRelieve)));
+  SetCongestion(1, 60);
+  EXPECT_THAT(DecideGoals(), IsEmpty());
+  SetCongestion(1, 61);
+  EXPECT_THAT(DecideGoals(), ElementsAre(Field(&ShedGoal::reason, MoveReason::kLoadTransfer)));
 }
 
-TEST_F(BalanceTest, ReliefOfASaturatedNodeIsProportionalToItsExcessUtilization) {
+TEST_F(BalanceTest, LoadTransferOfASaturatedNodeIsProportionalToItsExcessUtilization) {
   for (auto& [id, node] : cluster_.nodes) {
     node.load.busy_percent = 80;
     AddLeaderWrites(ToInteger(id), 20000);
   }
   cluster_.GetNode(1).load.busy_percent = 100;
+  SetCongestion(1, 61);
   const std::vector<ShedGoal> goals = DecideGoals();
-  const auto relief = std::ranges::find(goals, MoveReason::kRelieve, &ShedGoal::reason);
-  ASSERT_NE(relief, goals.end());
-  EXPECT_NEAR(relief->load / BuildModel().means().node_load, 0.25, 0.1);
+  const auto transfer = std::ranges::find(goals, MoveReason::kLoadTransfer, &ShedGoal::reason);
+  ASSERT_NE(transfer, goals.end());
+  EXPECT_NEAR(transfer->load / BuildModel().means().node_load, 0.25, 0.1);
 }
 
 TEST_F(BalanceTest, EvenlySaturatedClusterSpreadsNothing) {
-  for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = 100;
+  for (auto& [id, node] : cluster_.nodes) {
+    node.load.busy_percent = 100;
+    node.load.congestion_seconds = 600;
+  }
   EXPECT_THAT(DecideGoals(), IsEmpty());
 }
 

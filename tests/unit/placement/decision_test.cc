@@ -13,12 +13,13 @@ using testing::ElementsAre;
 using testing::Field;
 using testing::IsEmpty;
 
-// Node 1 decides. It is busy, so its transfers do not depend on chance, and nodes 4 to 6 can take
-// its ranges.
+// Node 1 decides. It is busy and congested, so its transfers do not depend on chance, and nodes 4
+// to 6 can take its ranges.
 class DecisionTest : public testing::Test {
  protected:
   DecisionTest() {
     for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = id <= NodeId{3} ? 90 : 75;
+    cluster_.GetNode(1).load.congestion_seconds = 1;
     for (std::uint64_t node = 4; node <= 6; ++node) {
       cluster_.AddGroup(cluster_.ListPeers({node, 4 + node % 3, 4 + (node + 1) % 3}));
     }
@@ -59,7 +60,7 @@ class DecisionTest : public testing::Test {
       Actions actions =
           DecideActions({now_, NodeId{1}, model, topology, cluster_.groups, settings_, groups_},
                         history_, cluster_.random);
-      if (actions.transfers.size() + actions.moves.size() + actions.gathers.size() > 0) {
+      if (actions.transfers.size() + actions.moves.size() + actions.slot_merges.size() > 0) {
         return actions;
       }
     }
@@ -135,7 +136,7 @@ TEST_F(DecisionTest, TransferOverloadsNoFollowerAndAbortsNoMove) {
   EXPECT_EQ(WaitForActions().transfers.at(0).group, groups_[1].load.route.group);
 }
 
-TEST_F(DecisionTest, TransferNeedsATargetWithFewerLeaderships) {
+TEST_F(DecisionTest, TransferNeedsATargetWithTwoLeadershipsFewer) {
   DisableRangeMoves();
   AddLedGroup(1000);
   AddLeaderWrites(1, 1500);
@@ -143,30 +144,74 @@ TEST_F(DecisionTest, TransferNeedsATargetWithFewerLeaderships) {
   cluster_.AddGroup(cluster_.ListPeers({3, 4, 5}));
   EXPECT_THAT(WaitForActions().transfers, IsEmpty());
   AddLedGroup(0);
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+  AddLedGroup(0);
   EXPECT_THAT(WaitForActions().transfers, testing::SizeIs(1));
 }
 
-TEST_F(DecisionTest, ExcessLoadWithinTheNoiseMovesNoLeadership) {
+TEST_F(DecisionTest, LastingCongestionMovesALeadershipToAFollowerThatHasShedNone) {
+  DisableRangeMoves();
+  AddLedGroup(0);
+  const GroupId loaded_group = AddLedGroup(400);
+  groups_[1].has_relays = true;
+  AddLeaderWrites(1, 400);
+  for (const std::uint64_t node : {2, 3}) cluster_.AddGroup(cluster_.ListPeers({node, 4, 5}));
+  cluster_.GetNode(1).load.congestion_seconds = 4;
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+  cluster_.GetNode(1).load.congestion_seconds = 5;
+  cluster_.GetNode(2).load.has_shed_leadership = true;
+  const LeaderTransfer transfer = WaitForActions().transfers.at(0);
+  EXPECT_EQ(transfer.group, loaded_group);
+  EXPECT_EQ(transfer.target, NodeId{3});
+  EXPECT_EQ(transfer.reason, TransferReason::kCongestion);
+  cluster_.GetNode(3).load.congestion_seconds = 1;
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+}
+
+TEST(StallAllowanceTest, CoversTwiceTheStallOfATenthOfTheNodesUpToALimit) {
+  TestCluster cluster(30);
+  for (const std::uint64_t node : {1, 2}) cluster.GetNode(node).load.longest_stall_ms = 5000;
+  const auto compute_allowance = [&cluster](std::uint32_t third_stall_ms) {
+    cluster.GetNode(3).load.longest_stall_ms = third_stall_ms;
+    return ComputeStallAllowance(cluster.nodes);
+  };
+  EXPECT_EQ(compute_allowance(100), 0ms);
+  EXPECT_EQ(compute_allowance(180), 160ms);
+  EXPECT_EQ(compute_allowance(5000), 400ms);
+  TestCluster small_cluster(3);
+  small_cluster.GetNode(1).load.longest_stall_ms = 5000;
+  EXPECT_EQ(ComputeStallAllowance(small_cluster.nodes), 0ms);
+}
+
+TEST_F(DecisionTest, NodeThatHasStalledGetsALeadershipOnlyFromANodeThatMayNotLead) {
+  for (int index = 0; index < 3; ++index) AddLedGroup(0);
+  for (const std::uint64_t node : {2, 3}) cluster_.GetNode(node).load.longest_stall_ms = 400;
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+  cluster_.GetNode(3).load.longest_stall_ms = 100;
+  EXPECT_EQ(WaitForActions().transfers.at(0).target, NodeId{3});
+  cluster_.GetNode(3).load.longest_stall_ms = 400;
+  cluster_.GetNode(1).mode = NodeMode::kDraining;
+  EXPECT_EQ(WaitForActions().transfers.size(), 3);
+}
+
+TEST_F(DecisionTest, DifferenceOfTwoWithSimilarLoadsMovesNoLeadership) {
   DisableRangeMoves();
   AddLedGroup(1);
   AddLedGroup(12);
-  for (const std::uint64_t node : {2, 3}) {
-    cluster_.AddGroup(cluster_.ListPeers({node, 4, 5}));
-    AddLeaderWrites(node, 7);
-  }
+  for (const std::uint64_t node : {2, 3}) AddLeaderWrites(node, 27);
   EXPECT_THAT(WaitForActions().transfers, IsEmpty());
   AddLeaderWrites(1, 117);
   for (const std::uint64_t node : {2, 3}) AddLeaderWrites(node, 63);
   EXPECT_THAT(WaitForActions().transfers, testing::SizeIs(1));
 }
 
-TEST_F(DecisionTest, OverloadMovesALeadershipAfterAChangeAndOtherwiseRanges) {
+TEST_F(DecisionTest, OverloadMovesALeadershipWhileTheCountsDifferAndOtherwiseRanges) {
   for (std::uint64_t node = 2; node <= 6; ++node) AddLeaderWrites(node, 1100);
   for (int index = 0; index < 3; ++index) AddLedGroup(1000);
   const Actions first = WaitForActions();
   EXPECT_EQ(first.transfers.size(), 1);
   EXPECT_THAT(first.moves, IsEmpty());
-  now_ += 1min;
+  for (const std::uint64_t node : {2, 2, 3, 3}) cluster_.AddGroup(cluster_.ListPeers({node, 4, 5}));
   const Actions later = WaitForActions();
   EXPECT_THAT(later.transfers, IsEmpty());
   EXPECT_FALSE(later.moves.empty());
@@ -183,22 +228,22 @@ TEST_F(DecisionTest, ExcessThatATransferRemovesMovesNoRange) {
   }
 }
 
-TEST_F(DecisionTest, GatherWaitsTwoCoolMinutesAndListsNoBucketsMeanwhile) {
+TEST_F(DecisionTest, SlotMergeWaitsTwoCoolMinutesAndListsNoBucketsMeanwhile) {
   AddLedGroup(0);
   BucketStats& tail = groups_[0].spread_tails.emplace_back();
   tail.descriptor = {.range = {EncodeKey("R", Timestamp(1s), "").value(), "R0"},
                      .slots = ~SlotMask::All().GetLowest(32)};
-  EXPECT_THAT(WaitForActions(100s).gathers, IsEmpty());
+  EXPECT_THAT(WaitForActions(100s).slot_merges, IsEmpty());
   tail.writes_per_second = 5000;
-  EXPECT_THAT(WaitForActions(1s).gathers, IsEmpty());
+  EXPECT_THAT(WaitForActions(1s).slot_merges, IsEmpty());
   tail.writes_per_second = 0;
   groups_[0].is_leader = false;
-  EXPECT_THAT(WaitForActions(100s).gathers, IsEmpty());
+  EXPECT_THAT(WaitForActions(100s).slot_merges, IsEmpty());
   groups_[0].is_leader = true;
-  EXPECT_THAT(WaitForActions(20s).gathers, IsEmpty());
+  EXPECT_THAT(WaitForActions(20s).slot_merges, IsEmpty());
   EXPECT_EQ(profile_count_, 0);
-  EXPECT_THAT(WaitForActions(1s).gathers,
-              ElementsAre(Field(&Gather::range, tail.descriptor.range)));
+  EXPECT_THAT(WaitForActions(1s).slot_merges,
+              ElementsAre(Field(&SlotMerge::range, tail.descriptor.range)));
 }
 
 }  // namespace

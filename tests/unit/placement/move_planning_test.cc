@@ -268,7 +268,7 @@ TEST_F(LoadPlanningTest, GatherLeavesTheHistorySpread) {
   buckets_ = {MakeBucket(MakeKey("R", 0), "R0", 0)};
   buckets_[0].descriptor.slots = ~SlotMask::All().GetLowest(32);
   AddRoute("R", 5000, 0);
-  const KeyRange range = SelectGatheredRange(BuildProfile(), buckets_[0].descriptor.range);
+  const KeyRange range = SelectSlotMergeRange(BuildProfile(), buckets_[0].descriptor.range);
   EXPECT_EQ(range.high, "R0");
   EXPECT_LT(estimate_bytes_(range), 200 * kRecordBytes);
   buckets_[0].descriptor.range.high = range.low;

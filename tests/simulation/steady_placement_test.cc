@@ -1,0 +1,71 @@
+// Ranges and leaderships move only if that shortens the wait of requests.
+#include <gmock/gmock.h>
+
+#include "simulation/harness/route_load.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SteadyPlacementTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    cluster_.world().RunFor(10s);
+  }
+
+  std::uint64_t GetProbeCount(const char* name) { return cluster_.world().GetProbeCount(name); }
+
+  // Stores 20 routes in one group, and then starts 330 scans a second for 10 s.
+  void ScanRoutes(Duration cost_per_frame) {
+    RouteLoad load(cluster_, 30, 20);
+    cluster_.world().RunFor(30s);
+    load.Stop();
+    ASSERT_EQ(GetProbeCount("handoff.commit_proposed"), 0);
+    for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+      cluster_.machine(index).cpu().SetCosts({.per_frame = cost_per_frame});
+    }
+    for (int index = 0; index < 3300; ++index) {
+      ScanOptions options = ScanOptions::ForPrefix(fmt::format("R{}/", index % 20));
+      options.limit = 1;
+      load.client().core().Scan(
+          options, [](const Result<ScanResult>& result) { EXPECT_TRUE(result.has_value()); });
+      cluster_.world().RunFor(3ms);
+    }
+    cluster_.world().RunFor(5s);
+  }
+
+  std::uint32_t GetLeaderCount(std::size_t index) {
+    return cluster_.node(index)->context().membership.self().load.leader_count;
+  }
+
+  SimCluster cluster_{{.node_count = 6}};
+};
+
+TEST_F(SteadyPlacementTest, ReadsThatOneGroupSustainsMoveNothing) {
+  ScanRoutes(/*cost_per_frame=*/200us);
+  EXPECT_EQ(GetProbeCount("handoff.commit_proposed"), 0);
+}
+
+TEST_F(SteadyPlacementTest, ReadsThatSaturateAGroupSpreadItsBuckets) {
+  ScanRoutes(/*cost_per_frame=*/1ms);
+  EXPECT_GT(GetProbeCount("placement.moved.relieve"), 2);
+}
+
+TEST_F(SteadyPlacementTest, LeaderThatStalledGetsNoLeadershipBackForTwoMinutes) {
+  const RouteLoad load(cluster_, 100, 100);
+  cluster_.world().RunFor(10s);
+  const std::size_t index = cluster_.FindReplicaNodes("R0/9").at(0);
+  cluster_.machine(index).Pause();
+  cluster_.world().RunFor(1s);
+  cluster_.machine(index).Resume();
+  cluster_.world().RunFor(115s);
+  EXPECT_EQ(GetLeaderCount(index), 0);
+  cluster_.world().RunFor(150s);
+  EXPECT_GE(GetLeaderCount(index), 1);
+  EXPECT_EQ(load.failed_count(), 0);
+}
+
+}  // namespace
+}  // namespace rpstore
