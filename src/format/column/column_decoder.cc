@@ -49,6 +49,7 @@ class RowAssembler {
   // Makes one buffer serve all keys and values of the block, unless their gaps are unusually wide.
   void ReserveWholeBlock(const BlockHeader& header) {
     AllocateOutput(header.raw_bytes + 2 * kChunkBytes * header.entry_count);
+    reader_.SetPrefetchedOutput(available_);
   }
 
   bool DecodeKeys(std::span<Entry> entries) {

@@ -63,8 +63,12 @@ void UnpackSymbols(const char* packed, unsigned width, const Alphabet& alphabet,
   kUnpackers[width](packed, alphabet, symbols);
 }
 
-void FormatDigits(std::span<std::uint64_t> values, std::size_t /*max_digits*/) {
-  for (std::uint64_t& value : values) value = FormatEightDigits(value);
+void FormatDigits(std::span<std::uint64_t> values, std::size_t /*max_digits*/,
+                  const char* prefetched) {
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    PrefetchForLaterUse(prefetched + index * (kCacheLineBytes / kValuesPerPrefetch));
+    values[index] = FormatEightDigits(values[index]);
+  }
 }
 
 // Each part overwrites the surplus of the previous one.

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "format/column/column_layout.h"
 #include "format/column/row_program.h"
 
@@ -15,7 +16,12 @@ namespace rpstore::format {
 // This many accessible bytes must follow every byte sequence that a kernel reads or writes.
 inline constexpr std::size_t kKernelPaddingBytes = 64;
 
+inline constexpr std::size_t kValuesPerPrefetch = 4;
+
 using Alphabet = std::array<std::uint8_t, kMaxAlphabetSize>;
+
+// Loads into the L2 cache only, which leaves the L1 cache to the columns.
+inline void PrefetchForLaterUse(const char* address) { __builtin_prefetch(address, 0, 2); }
 
 struct DecodeKernels {
   // Sets each of `values` to base + min(range, the next `width` bits of `packed`). The size of
@@ -27,8 +33,10 @@ struct DecodeKernels {
   void (*unpack_symbols)(const char* packed, unsigned width, const Alphabet& alphabet,
                          std::span<char> symbols);
   // Replaces each of `values`, which have at most `max_digits` (1 to 8) digits, by its
-  // FormatEightDigits.
-  void (*format_digits)(std::span<std::uint64_t> values, std::size_t max_digits);
+  // FormatEightDigits. This loop leaves the memory bus idle, so it also prefetches a cache line
+  // for every kValuesPerPrefetch values, starting at `prefetched`.
+  void (*format_digits)(std::span<std::uint64_t> values, std::size_t max_digits,
+                        const char* prefetched);
   // Runs a kMix `step` for the rows from `first_row` on, which have the given `cursors`.
   void (*write_mixed_chunks)(const RowStep& step, std::size_t first_row,
                              std::span<char* const> cursors);

@@ -139,8 +139,9 @@ RP_AVX2 inline __m256i SplitIntoDigits(__m256i pairs) {
 }
 
 template <std::size_t kMaxDigits>
-RP_AVX2 void FormatDigitsOfWidth(std::span<std::uint64_t> values) {
+RP_AVX2 void FormatDigitsOfWidth(std::span<std::uint64_t> values, const char* prefetched) {
   for (std::size_t start = 0; start < values.size(); start += kLaneCount) {
+    PrefetchForLaterUse(prefetched + start * (kCacheLineBytes / kValuesPerPrefetch));
     __m256i groups = _mm256_slli_epi64(LoadVector(&values[start]), 64 - 8 * kMaxDigits);
     if constexpr (kMaxDigits > 4) groups = SplitIntoQuads(groups);
     if constexpr (kMaxDigits > 2) groups = SplitIntoPairs(groups);
@@ -148,10 +149,10 @@ RP_AVX2 void FormatDigitsOfWidth(std::span<std::uint64_t> values) {
   }
 }
 
-void FormatDigits(std::span<std::uint64_t> values, std::size_t max_digits) {
-  if (max_digits <= 2) return FormatDigitsOfWidth<2>(values);
-  if (max_digits <= 4) return FormatDigitsOfWidth<4>(values);
-  FormatDigitsOfWidth<8>(values);
+void FormatDigits(std::span<std::uint64_t> values, std::size_t max_digits, const char* prefetched) {
+  if (max_digits <= 2) return FormatDigitsOfWidth<2>(values, prefetched);
+  if (max_digits <= 4) return FormatDigitsOfWidth<4>(values, prefetched);
+  FormatDigitsOfWidth<8>(values, prefetched);
 }
 
 RP_AVX2 void WriteMixedChunks(const RowStep& step, std::size_t first_row,

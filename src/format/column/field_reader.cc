@@ -91,8 +91,15 @@ void FieldReader::AddFixedCells(const char* text, std::size_t length, std::size_
 }
 
 void FieldReader::AddDigits(std::span<std::uint64_t> values, CellLengths lengths,
-                            RowProgram& program) const {
-  kernels_.format_digits(values, lengths.max);
+                            RowProgram& program) {
+  const std::size_t prefetch_bytes = values.size() * kCacheLineBytes / kValuesPerPrefetch;
+  // Once the output is in the cache, the kernel gets an address that is there too.
+  const char* prefetched = reinterpret_cast<const char*>(values.data());
+  if (prefetch_bytes <= unfetched_output_.size()) {
+    prefetched = unfetched_output_.data();
+    unfetched_output_ = unfetched_output_.subspan(prefetch_bytes);
+  }
+  kernels_.format_digits(values, lengths.max, prefetched);
   if (!lengths.IsFixed()) {
     for (std::size_t row = 0; row < values.size(); ++row)
       values[row] >>= 8 * (8 - lengths.values[row]) % 64;

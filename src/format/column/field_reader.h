@@ -26,6 +26,8 @@ class FieldReader {
         kernels_(kernels),
         memory_(memory) {}
 
+  // Lets the following reads bring `output` into the cache while they compute.
+  void SetPrefetchedOutput(std::span<const char> output) { unfetched_output_ = output; }
   // Reads the next list of fields into `program`, and returns the total size of the selected rows,
   // or nothing for malformed input. The list has at least one row. For values, `keyed_entries` are
   // the selected rows, whose keys ascend within one buffer. For keys it is empty.
@@ -55,7 +57,7 @@ class FieldReader {
   // Row N gets the `length` bytes at text + N * stride.
   void AddFixedCells(const char* text, std::size_t length, std::size_t stride, RowProgram& program);
   // Adds the last 1 to 8 digits of each of `values`, which are overwritten.
-  void AddDigits(std::span<std::uint64_t> values, CellLengths lengths, RowProgram& program) const;
+  void AddDigits(std::span<std::uint64_t> values, CellLengths lengths, RowProgram& program);
 
   // These return false for malformed input.
   bool ReadCells(FieldKind kind, RowSelection rows, std::span<Entry* const> keyed_entries,
@@ -70,6 +72,7 @@ class FieldReader {
   ByteReader strings_;
   std::uint64_t remaining_bytes_;
   std::size_t shared_prefix_bytes_ = 0;
+  std::span<const char> unfetched_output_;
   const DecodeKernels& kernels_;
   std::pmr::memory_resource& memory_;
 };

@@ -241,7 +241,8 @@ TEST(ColumnCodecTest, KernelsFormatDigitsExactly) {
           numbers.push_back(number % limit);
       }
       std::vector<std::uint64_t> digits = numbers;
-      kernels->format_digits(digits, max_digits);
+      const std::string output(digits.size() * kCacheLineBytes / format::kValuesPerPrefetch, 0);
+      kernels->format_digits(digits, max_digits, output.data());
       for (std::size_t index = 0; index < numbers.size(); ++index)
         ASSERT_EQ(digits[index], format::FormatEightDigits(numbers[index])) << numbers[index];
     }
