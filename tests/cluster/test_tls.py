@@ -55,6 +55,15 @@ def test_erasure_by_time_needs_the_role_admin(tls_cluster: Cluster,
     assert tls_cluster.run_command("scan", "--route", "role", "--count").stdout == "1\n"
 
 
+def test_confirming_disks_needs_the_role_admin(tls_cluster: Cluster,
+                                               certificates: dict[str, Path]) -> None:
+    result = run_rpstore("node", "confirm-disks", "--seeds", tls_cluster.seeds,
+                         "--tls-dir", certificates["writer"])
+    assert result.returncode == 3 and "permission_denied" in result.stderr
+    assert "admin" in result.stderr
+    assert "0 restored, 0 waiting" in tls_cluster.run_command("node", "confirm-disks").stdout
+
+
 def open_https_connection(node, tls_directory):
     context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
     context.check_hostname = False

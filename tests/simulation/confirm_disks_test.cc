@@ -1,0 +1,150 @@
+// `rpstore node confirm-disks`. The simulator's profile site-power-loss draws many more outages.
+
+#include <absl/strings/match.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "protocol/frame.h"
+#include "simulation/harness/scenario_steps.h"
+#include "simulation/permanent_group_setup.h"
+#include "storage/wal/wal_reader.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ConfirmDisksTest : public testing::Test {
+ protected:
+  explicit ConfirmDisksTest(bool starts_finalized = true)
+      : cluster_({.node_count = 7,
+                  .settings = {{"replace-after", "1h"}},
+                  .starts_finalized = starts_finalized}) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, "key"));
+    members_ = cluster_.FindReplicaNodes("key");
+  }
+
+  void RebootAllBut(const std::set<std::size_t>& absent_indexes) {
+    for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+      cluster_.machine(index).CutPower();
+      if (absent_indexes.contains(index)) continue;
+      EXPECT_TRUE(cluster_.StartNode(index).ok());
+    }
+    cluster_.world().RunFor(5s);
+  }
+
+  bool DoesStatusNameTheCommand() {
+    return absl::StrContains(client_.Administer("status")->at("problems").dump(),
+                             "rpstore node confirm-disks");
+  }
+
+  std::map<std::string, std::uint64_t> ListTermsOfAvailableGroups() {
+    std::map<std::string, std::uint64_t> terms;
+    const nlohmann::json status = client_.Administer("status").value();
+    for (const nlohmann::json& group : status.at("group_details")) {
+      if (group.at("available") == true) terms[group.at("id")] = group.at("term");
+    }
+    return terms;
+  }
+
+  nlohmann::json ConfirmDisks() { return client_.Administer("node-confirm-disks").value(); }
+
+  SimCluster cluster_;
+  SimClient& client_ = cluster_.AddClient({.timeout = 30s});
+  std::vector<std::size_t> members_;
+};
+
+TEST_F(ConfirmDisksTest, ChangesOnlyTheGroupsThatWait) {
+  RebootAllBut({members_[0]});
+  EXPECT_TRUE(DoesStatusNameTheCommand());
+  const auto earlier_terms = ListTermsOfAvailableGroups();
+  ASSERT_THAT(earlier_terms, testing::Not(testing::IsEmpty()));
+
+  EXPECT_THAT(ConfirmDisks().at("waiting_groups"), testing::IsEmpty());
+  EXPECT_EQ(client_.Get("key"), "old");
+  EXPECT_FALSE(DoesStatusNameTheCommand());
+  const auto terms = ListTermsOfAvailableGroups();
+  EXPECT_THAT(terms, testing::IsSupersetOf(earlier_terms));
+  EXPECT_THAT(ConfirmDisks().at("restored_groups"), testing::IsEmpty());
+  EXPECT_EQ(ListTermsOfAvailableGroups(), terms);
+
+  const NodeId absent_id = cluster_.node_id(members_[0]);
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  EXPECT_TRUE(cluster_.WaitUntilFullyReplicated().ok());
+  EXPECT_THAT(cluster_.FindReplicaNodes("key"), testing::UnorderedElementsAreArray(members_));
+  EXPECT_EQ(cluster_.node(members_[1])->context().membership.GetNodeMode(absent_id),
+            NodeMode::kActive);
+}
+
+TEST_F(ConfirmDisksTest, AuthorizesAVoterAgainAfterItsSnapshot) {
+  cluster_.machine(members_[2]).Crash();
+  // Replaces the log several times, without growing the bucket.
+  for (int count = 0; count < 1500; ++count) {
+    ASSERT_TRUE(client_.Put("key", std::string(1000, 'x')).ok());
+  }
+  ASSERT_TRUE(client_.Put("key", "new").ok());
+  const auto snapshot_count = cluster_.world().GetProbeCount("group.snapshot_replaces_replica");
+  RebootAllBut({members_[0]});
+
+  EXPECT_THAT(ConfirmDisks().at("waiting_groups"), testing::IsEmpty());
+  EXPECT_GT(cluster_.world().GetProbeCount("group.snapshot_replaces_replica"), snapshot_count);
+  EXPECT_EQ(client_.Get("key"), "new");
+}
+
+TEST_F(ConfirmDisksTest, ObserversRevealDamageToTheLastBatch) {
+  cluster_.machine(members_[2]).Crash();
+  ASSERT_TRUE(client_.Put("key", "new").ok());
+  cluster_.world().RunFor(7s);
+  SimulatedMachine& machine = cluster_.machine(members_[1]);
+  const WalContents wal = ReadWal(machine.runtime().file_system(), "/data/wal", {}).value();
+  machine.CutPower();
+  machine.disk().FlipBit(wal.files.back().path, wal.newest_batch.value().offset);
+  RebootAllBut({members_[0]});
+
+  EXPECT_THAT(ConfirmDisks().at("waiting_groups").dump(),
+              testing::HasSubstr(machine.address() + " may have lost writes"));
+  EXPECT_FALSE(DoesStatusNameTheCommand());
+  EXPECT_EQ(cluster_.world().GetProbeCount("wal.damage_detected"), 0);
+}
+
+TEST_F(ConfirmDisksTest, DoesNotSucceedWhileAGroupHasNoRunningReplica) {
+  RebootAllBut({members_.begin(), members_.end()});
+  const nlohmann::json result = ConfirmDisks();
+  EXPECT_TRUE(result.at("has_ownerless_keys") == true || !result.at("waiting_groups").empty());
+}
+
+TEST_F(ConfirmDisksTest, IdleNodesReportNoPositions) {
+  std::size_t frame_count = 0;
+  cluster_.world().RunFor(30s);
+  cluster_.world().network().SetFrameFilter([&](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    frame_count += frame && frame->header.type == MessageType::kExchangeWalPosition ? 1 : 0;
+    return FrameFault{};
+  });
+  cluster_.world().RunFor(30s);
+  EXPECT_EQ(frame_count, 0);
+  ASSERT_TRUE(client_.Put("key", "new").ok());
+  cluster_.world().RunFor(4s);
+  EXPECT_GT(frame_count, 0);
+  cluster_.world().network().SetFrameFilter(nullptr);
+}
+
+class UnfinalizedConfirmDisksTest : public ConfirmDisksTest {
+ protected:
+  UnfinalizedConfirmDisksTest() : ConfirmDisksTest(/*starts_finalized=*/false) {}
+};
+
+TEST_F(UnfinalizedConfirmDisksTest, IsRefusedAndNotSuggested) {
+  RebootAllBut({members_[0]});
+  EXPECT_FALSE(DoesStatusNameTheCommand());
+  const Result<nlohmann::json> result = client_.Administer("node-confirm-disks");
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message(), testing::HasSubstr("rpstore upgrade finalize"));
+  EXPECT_EQ(cluster_.world().GetProbeCount("group.replica_authorized"), 0);
+}
+
+}  // namespace
+}  // namespace rpstore
