@@ -42,6 +42,7 @@ class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
  private:
   void HandleReport(const ClusterReport& cluster) {
     const std::map<GroupId, DiskDecision> decisions = PlanDiskConfirmation(cluster);
+    RecordServingGroups(cluster, decisions);
     // This node may have been down during a `node remove --dead`, and must not authorize the dead.
     const Status agreement = CheckDeadNodesAgree(cluster, cluster.dead_nodes_digest);
     const bool has_time =
@@ -60,12 +61,28 @@ class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
     invocation_->ScheduleStep(kRoundInterval, [self = shared_from_this()] { self->StartRound(); });
   }
 
+  // Among hundreds of nodes, one stalls during most rounds, so a group has to be seen serving once.
+  void RecordServingGroups(const ClusterReport& cluster,
+                           const std::map<GroupId, DiskDecision>& decisions) {
+    for (const auto& [id, group] : cluster.groups) {
+      if (group.IsAvailable()) {
+        if (DescribeServingObstacle(cluster, group).empty()) serving_groups_.insert(id);
+      } else if (decisions.at(id).verdict == DiskVerdict::kNeedsAuthorization) {
+        serving_groups_.erase(id);
+      }
+    }
+  }
+
   bool MayProgress(const ClusterReport& cluster,
                    const std::map<GroupId, DiskDecision>& decisions) const {
+    const auto is_stalled = [&cluster](NodeId node) {
+      return !cluster.reports.contains(node) && cluster.nodes.at(node).up;
+    };
     return absl::c_any_of(cluster.groups, [&](const auto& entry) {
       const auto& [id, group] = entry;
-      if (!group.IsAvailable()) return decisions.at(id).verdict <= DiskVerdict::kElecting;
-      return authorizations_.contains(id) && !DescribeServingObstacle(cluster, group).empty();
+      return !serving_groups_.contains(id) &&
+             (group.IsAvailable() || decisions.at(id).verdict <= DiskVerdict::kElecting ||
+              absl::c_any_of(group.possible_voters, is_stalled));
     });
   }
 
@@ -111,18 +128,15 @@ class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
     json waiting = json::array();
     for (const auto& [id, group] : cluster.groups) {
       json row = {{"id", FormatHexId(id)}, {"replicas", group.ListAddresses()}};
-      if (!group.IsAvailable()) {
-        row["state"] = GetDiskVerdictName(decisions.at(id).verdict);
-        row["reason"] = decisions.at(id).reason;
-      } else if (!authorizations_.contains(id)) {
+      if (serving_groups_.contains(id)) {
+        if (authorizations_.contains(id)) restored.push_back(std::move(row));
         continue;
-      } else if (const std::string reason = DescribeServingObstacle(cluster, group);
-                 !reason.empty()) {
-        row["state"] = "starting";
-        row["reason"] = reason;
       }
-      if (group.IsAvailable()) row["leader"] = row["replicas"][0];
-      (row.contains("reason") ? waiting : restored).push_back(std::move(row));
+      row["state"] =
+          group.IsAvailable() ? "starting" : GetDiskVerdictName(decisions.at(id).verdict);
+      row["reason"] =
+          group.IsAvailable() ? DescribeServingObstacle(cluster, group) : decisions.at(id).reason;
+      waiting.push_back(std::move(row));
     }
     return {{"groups", cluster.groups.size()},
             {"restored_groups", std::move(restored)},
@@ -132,6 +146,7 @@ class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
 
   const InvocationPointer invocation_;
   std::map<GroupId, raft::Authorization> authorizations_;  // The latest that were sent.
+  std::set<GroupId> serving_groups_;
   bool had_gap_ = false;
 };
 

@@ -18,7 +18,7 @@ void PrintResult(const json& result) {
   const json& waiting = result.at("waiting_groups");
   if (!restored.empty()) {
     fmt::print("These groups serve again:\n");
-    PrintJsonTable(restored, {"id", "leader"});
+    PrintJsonTable(restored, {"id", "replicas"});
   }
   if (!waiting.empty()) {
     fmt::print("These groups still wait:\n");

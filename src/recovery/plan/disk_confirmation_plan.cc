@@ -193,7 +193,7 @@ std::map<GroupId, DiskDecision> PlanDiskConfirmation(const ClusterReport& cluste
 
 std::string DescribeServingObstacle(const ClusterReport& cluster, const GroupReport& group) {
   if (!GroupAssessment(cluster, group).HasMajority(Eligibility::kVerified)) {
-    return "it has a leader, and its other replica is catching up";
+    return "it has a leader, but another replica is catching up or does not answer";
   }
   const NodeId leader{group.GetBestReplica().node()};
   if (cluster.reports.at(leader).lease_state() != wire::NodeReport::LEASE_EXPIRED) return "";

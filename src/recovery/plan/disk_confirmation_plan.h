@@ -10,6 +10,7 @@
 
 namespace rpstore {
 
+// The first three resolve themselves while the command runs.
 enum class DiskVerdict : std::uint8_t {
   kNeedsAuthorization,   // Its eligible voters are a majority in each half of its configuration.
   kAwaitsRollbackCheck,  // They are if the comparison with an observer finds no old disk.
@@ -37,7 +38,7 @@ bool NeedsDiskConfirmation(const ClusterReport& cluster, const GroupReport& grou
 std::map<GroupId, DiskDecision> PlanDiskConfirmation(const ClusterReport& cluster);
 
 // Returns an empty string if the available `group` answers reads and writes, and otherwise what it
-// still waits for after an authorization.
+// still waits for. A leader reports a quorum for a moment after it has lost it.
 std::string DescribeServingObstacle(const ClusterReport& cluster, const GroupReport& group);
 
 }  // namespace rpstore
