@@ -106,7 +106,7 @@ bool Locator::AdmitBroadcast(const RoutingTarget& target, const KeyRange& page) 
 
 void Locator::BroadcastQuery(const RoutingTarget& target, const KeyRange& range,
                              Callback<NextHop> done) {
-  if (IsIndexEnabled() && !AdmitBroadcast(target, range)) return done({});
+  if (IsIndexEnabled() && !AdmitBroadcast(target, range)) return done({.broadcast = true});
   broadcast_.FindOwners(
       range, {range.Intersect(target.range), target.GetNeededSlots()}, target.reverse,
       /*share=*/IsIndexEnabled(),

@@ -21,7 +21,7 @@ struct NextHop {
   GroupId owner{};
   std::vector<NodeId> page_holders;
   std::vector<BucketDescriptor> descriptors;  // For the reply's IAM.
-  bool broadcast = false;
+  bool broadcast = false;  // This is the result of a broadcast, perhaps of an earlier, futile one.
 };
 
 prometheus::Counter& GetIndexLookupCounter(Metrics& metrics);

@@ -100,8 +100,7 @@ Status TcpNetwork::Listen(const std::string& address,
     AcceptNext();
   }
   on_accept_ = std::move(on_accept);
-  progress_timer_ = context_.reactor.StartTimer(Duration::zero(), StallDetector::kProgressInterval,
-                                                [this] { context_.poller.ScheduleDispatch(); });
+  RP_RETURN_IF_ERROR(context_.poller.StartStallDetection());
   if (context_.tls) {
     constexpr std::chrono::seconds kPeriod{1};
     expiry_timer_ =

@@ -53,7 +53,6 @@ class TcpNetwork final : public Network {
   Callback<std::unique_ptr<Connection>> on_accept_;
   std::unique_ptr<Timer> accept_retry_timer_;
   std::unique_ptr<Timer> expiry_timer_;
-  std::unique_ptr<Timer> progress_timer_;
   std::size_t sockets_awaiting_preamble_ = 0;
 };
 
