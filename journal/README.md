@@ -11,6 +11,8 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [transport](transport.md): The transport and the event loop: cost per message, priorities, TLS handshakes.
 - [threads](threads.md): Several event loops in one process.
 - [allocator](allocator.md): The allocator, link options and the memory of idle nodes.
+- [idle-cost](idle-cost.md): The wake-ups of an idle node, and why its heartbeats stay.
+- [container-limits](container-limits.md): The default memory limit and the load signal in a container.
 - [rolling-upgrade](rolling-upgrade.md): Upgrading without a stop, the way back, and the cluster version.
 - [server-deletions](server-deletions.md): Why there is one wire version and no child process.
 
@@ -27,6 +29,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [missing-files](missing-files.md): Data loss after a start with a missing or unreadable file, and the file inventory.
 - [full-disks](full-disks.md): A full disk on a follower.
 - [dead-nodes](dead-nodes.md): Removed nodes that restart, and rollbacks during their removal.
+- [replica-repair](replica-repair.md): The state machine of a replica's repair.
 - [retained-copies](retained-copies.md): Copies that a recovery or a cutoff jump leaves, and reading them offline.
 - [disk-confirmation](disk-confirmation.md): Resuming after a power loss without the machines that stay off.
 - [membership-lease](membership-lease.md): Stopping dead nodes that keep running behind a partition.
@@ -55,6 +58,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 ## Addressing and membership
 
 - [rp-star-variants](rp-star-variants.md): Index pages, images or broadcasts.
+- [unavailable-range-broadcasts](unavailable-range-broadcasts.md): Limiting the look-ups of ranges that have no quorum.
 - [index-pages](index-pages.md): Index pages as soft state.
 - [addressing-at-600-processes](addressing-at-600-processes.md): Measurements of new and stale clients, hot tails, wide scans and the variants.
 - [cold-clients](cold-clients.md): Bulk look-ups for thousands of new clients.
@@ -181,6 +185,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [released-address-binds-foreign-cluster](bug-released-address-binds-foreign-cluster.md): One foreign seed wins if another seed has the address of its stopped node (partly fixed).
 - [removed-nodes-block-reboot](bug-removed-nodes-block-reboot.md): Two earlier removals kept all ranges withheld after a survivor's reboot (open).
 - [replay-exceeds-memory-limit](bug-replay-exceeds-memory-limit.md): The first start with a lower memory limit loads the whole log of the previous run (open).
+- [restart-drops-unwritten-copy](bug-restart-drops-unwritten-copy.md): A restart loses a retained copy that the disk has refused (partly fixed).
 - [retention-unconfirmed-in-outage](bug-retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
 - [shrink-fails-idle-clients](bug-shrink-fails-idle-clients.md): After a large shrink, an idle client's first read can spend its timeout on powered-off machines (open).
 - [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).
@@ -206,6 +211,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [bad-disk-condemns-peers](bug-bad-disk-condemns-peers.md): One disk that returned wrong bytes made both intact replicas count as damaged.
 - [bare-year-bound](bug-bare-year-bound.md): `erase-range --until 2026` meant 20:26 today.
 - [base64-plus-wrong-key](bug-base64-plus-wrong-key.md): A `+` in a base64 URL parameter named another key.
+- [blocked-log-stops-cluster](bug-blocked-log-stops-cluster.md): A stalled reader of standard error froze the nodes.
 - [boot-clock-stops-service](bug-boot-clock-stops-service.md): A TLS node that boots before its clock is set is never restarted.
 - [broadcast-client-keeps-only-seeds](bug-broadcast-client-keeps-only-seeds.md): With `addressing broadcast`, a client fails once its seeds are down.
 - [broadcast-import-no-retry](bug-broadcast-import-no-retry.md): With `addressing broadcast`, import did not retry an unreachable range.
@@ -247,6 +253,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [download-escapes-bytes](bug-download-escapes-bytes.md): The dashboard's CSV had `\xNN` where the API's has the byte.
 - [drain-cancel-is-lost](bug-drain-cancel-is-lost.md): `node drain --cancel` exited with 0, but the node stayed draining.
 - [early-year-is-misprinted](bug-early-year-is-misprinted.md): A time before the year 1000 was printed in a form that did not parse.
+- [ed25519-authority-refused](bug-ed25519-authority-refused.md): `cert issue` refused an Ed25519 authority.
 - [election-loop-unsplittable-buckets](bug-election-loop-unsplittable-buckets.md): A new leader decoded every unsplittable bucket in one loop iteration.
 - [empty-seeds-selects-local-cluster](bug-empty-seeds-selects-local-cluster.md): An empty environment variable selected the default (fixed).
 - [erase-by-time-erases-twice](bug-erase-by-time-erases-twice.md): `erase-range` by time erased a record that was inserted after its key's erasure.
@@ -445,6 +452,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [seed-spelling-blocks-failover](bug-seed-spelling-blocks-failover.md): A client with correct seeds failed while one was down, if it spelled them differently.
 - [separator-count-overflow](bug-separator-count-overflow.md): A value with thousands of separators overflowed a signed counter.
 - [shared-witness](bug-shared-witness.md): Two copies of a data directory on one machine share a witness (fixed).
+- [sighup-ends-node](bug-sighup-ends-node.md): SIGHUP ended a node, and systemd would not restart it.
 - [skip-invalid-hides-wrong-cluster](bug-skip-invalid-hides-wrong-cluster.md): `import --skip-invalid` exited 0 with nothing stored if the cluster id was wrong.
 - [slow-chunked-upload-closed](bug-slow-chunked-upload-closed.md): A chunked HTTP upload was cut off after 30 s despite progress (fixed).
 - [slow-client-clock-no-failover](bug-slow-client-clock-no-failover.md): A client's wrong clock disabled the failover of its first write.
@@ -469,6 +477,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [stop-token-ignored-before-binding](bug-stop-token-ignored-before-binding.md): A stopped scan of a new client waited for its timeout.
 - [stopped-loop-keeps-read-budget](bug-stopped-loop-keeps-read-budget.md): An event loop that was stopped but not closed held an `AsyncClient`'s read budget.
 - [stream-memory-dead-values](bug-stream-memory-dead-values.md): `scan_stream` holds the blocks of overwritten values.
+- [stream-timeout-unspecified](bug-stream-timeout-unspecified.md): Scans of the command line and HTTP outlasted their timeout.
 - [suspended-node-looks-healthy](bug-suspended-node-looks-healthy.md): A node that had stopped its replicas passed for healthy, and blocked later rebuilds.
 - [test-ports-collide](bug-test-ports-collide.md): Parallel tests could take each other's ports.
 - [thread-limit-abort](bug-thread-limit-abort.md): A large scan aborts the application if a decode thread cannot start.
@@ -482,6 +491,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [tls-fork-hang](bug-tls-fork-hang.md): With TLS, a new client in a forked child sometimes hangs.
 - [tls-handshake-never-times-out](bug-tls-handshake-never-times-out.md): With TLS, a node that hung and was then power-cycled stayed unreachable for two minutes.
 - [tls-zone-fails-scans](bug-tls-zone-fails-scans.md): Two nodes of one zone with a wrong authority failed large scans.
+- [total-outage-no-critical-alert](bug-total-outage-no-critical-alert.md): No critical alert fired while all nodes were down.
 - [truncated-pipe](bug-truncated-pipe.md): Input that is cut inside a CSV row's last cell silently stored a wrong record (fixed).
 - [unavailable-range-blocks-others](bug-unavailable-range-blocks-others.md): HTTP requests for an unavailable range stalled and failed those for healthy ranges.
 - [unbound-client-ignores-write-bound](bug-unbound-client-ignores-write-bound.md): A client that had not reached its cluster held any amount of pending writes.

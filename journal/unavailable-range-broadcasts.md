@@ -1,0 +1,24 @@
+# Broadcasts for unavailable ranges
+
+**Problem.** After all nodes had rebooted under load and 3% stayed off, 0.6.0 sent 42 to 209 broadcasts a second on 100 to 150 nodes, and used up to 2.7 times the CPU time
+(model-run). A group without a quorum publishes nothing, and its replicas know only the buckets of their last checkpoint. Its index entries are therefore missing, or lead in a circle.
+Each holder of such a page asked all nodes again as soon as its previous query had timed out, after 250 ms.
+
+A broadcast cannot help here, and is not needed for the recovery either: a new leader publishes its buckets within a second. It helps only if a publication was lost.
+
+| Option | Result |
+|---|---|
+| Exponential backoff per page | Not built. With K pairs of page and holder, doubling still leaves K / (t ln 2) broadcasts a second after t seconds. It also delays the available ranges of the same page |
+| Two free broadcasts per page and named owner, then one per node every 1.5 s times the node count | 55 broadcasts in the 43 s that follow the first 18, on 24 simulated nodes. Most were second attempts for rarely read pages |
+| The same, but one free broadcast once the node has refused any | Chosen. Under 40 in the same test, on four schedules |
+
+The repetitions of all nodes together stay below 0.67 a second, whatever the number of pages. A broadcast that changes the entry for which it was sent is not counted, and neither
+are those before a node joins, fails or returns. A holder that may not broadcast still fetches the page from another holder, twice a second.
+
+**Cost.** If a publication of an *available* group is lost at all holders, and the first broadcast of each misses it too, the range waits for the next periodic publication, at most 60 s.
+
+**A range that waits for leases.** Its index entry names the group that withholds it, and that group's node asked the index, until the limit of forwards. The caller saw
+`misdirected: no owner after 4 forwards` as its last error. Refusing at once would be wrong, since another group may own the range by now. The node refuses as `unavailable`, with the cause, when a request
+returns to it with three or four forwards.
+
+**Tests.** `UnavailableRangeTest`, `RefillLimiterTest`, `MembershipLeaseTest.RequestsForARangeThatWaitsNameTheLeases`.
