@@ -33,4 +33,31 @@ void SimulatedCpu::StartNextWork() {
   });
 }
 
+void SimulatedCpu::EnqueueBackgroundWork(Duration cost, Task done) {
+  if (cost == Duration{}) return done();
+  background_queue_.push_back({cost, std::move(done)});
+  if (background_queue_.size() == 1) StartBackgroundSlice();
+}
+
+void SimulatedCpu::StartBackgroundSlice() {
+  constexpr Duration kSlice = std::chrono::milliseconds(2);
+  const auto measure_elapsed_work = [this] {
+    return busy_time_ - std::max(busy_until_ - events_.Now(), Duration{});
+  };
+  events_.ScheduleAt(events_.Now() + kSlice, [=, this, start_work = measure_elapsed_work()] {
+    const Duration idle_time = std::max(kSlice - (measure_elapsed_work() - start_work), Duration{});
+    Duration budget = std::max(idle_time, kSlice / 4);
+    if (busy_until_ > events_.Now()) busy_until_ += budget - idle_time;
+    for (; !background_queue_.empty(); background_queue_.pop_front()) {
+      Work& work = background_queue_.front();
+      if (work.cost > budget) {
+        work.cost -= budget;
+        return StartBackgroundSlice();
+      }
+      budget -= work.cost;
+      work.done();
+    }
+  });
+}
+
 }  // namespace rpstore

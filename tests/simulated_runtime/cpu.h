@@ -13,6 +13,7 @@ struct CpuCosts {
   Duration per_frame{};
   Duration per_byte{};
   Duration per_connection{};  // Opened or accepted.
+  Duration per_handshake{};   // Likewise, but as background work.
   Duration per_log_sync{};
   // In addition to `per_byte`. It stands for logging and storing, since servers mostly receive
   // records.
@@ -36,6 +37,10 @@ class SimulatedCpu {
   // Runs `done` after all queued work and then `cost`; inline if there is neither.
   void EnqueueWork(Duration cost, Task done);
 
+  // Runs `done` after `cost` of the idle time, or of a quarter of the core if that is more, as for
+  // a thread at nice 5. It does not count in busy_time(). Inline if `cost` is zero.
+  void EnqueueBackgroundWork(Duration cost, Task done);
+
   Duration busy_time() const { return busy_time_; }
   // The total cost of the queued work.
   Duration backlog() const { return backlog_; }
@@ -47,10 +52,12 @@ class SimulatedCpu {
   };
 
   void StartNextWork();
+  void StartBackgroundSlice();
 
   SimulatedEventQueue& events_;
   CpuCosts costs_;
   std::deque<Work> queue_;
+  std::deque<Work> background_queue_;
   TimePoint busy_until_;
   Duration busy_time_{};
   Duration backlog_{};

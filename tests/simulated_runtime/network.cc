@@ -39,6 +39,7 @@ struct SimulatedNetwork::Socket {
   bool closed = false;
   bool is_forgotten = false;
   bool is_accepted = false;
+  bool awaits_handshake = false;
   Callback<Slice> on_frame;
   Callback<Status> on_close;
   std::vector<Slice> frames_before_connect;
@@ -237,9 +238,14 @@ void SimulatedNetwork::Establish(const SocketPointer& socket,
                            handle = std::make_unique<SocketHandle>(*this, accepted)]() mutable {
     if (const auto current = reference.lock()) current->on_accept(std::move(handle));
   });
-  for (const Slice& frame : std::exchange(socket->frames_before_connect, {})) {
-    SendFrame(socket, frame);
-  }
+  socket->awaits_handshake = true;
+  SimulatedCpu& cpu = listener->process->machine().cpu();
+  cpu.EnqueueBackgroundWork(cpu.costs().per_handshake, [this, socket] {
+    socket->awaits_handshake = false;
+    for (const Slice& frame : std::exchange(socket->frames_before_connect, {})) {
+      SendFrame(socket, frame);
+    }
+  });
 }
 
 FrameFault SimulatedNetwork::DrawFault(SimulatedMachine& from, SimulatedMachine& to,
@@ -273,7 +279,8 @@ TimePoint SimulatedNetwork::DrawArrivalTime(Socket& sender, TimePoint departure_
 
 void SimulatedNetwork::SendFrame(const SocketPointer& socket, const Slice& frame) {
   if (socket->closed) return;
-  if (!socket->peer) return socket->frames_before_connect.push_back(frame);
+  if (!socket->peer || socket->awaits_handshake)
+    return socket->frames_before_connect.push_back(frame);
   ++sent_frame_count_;
   sent_bytes_ += frame.size();
   const bool starts_packet = std::exchange(socket->last_send_time, events_.Now()) != events_.Now();

@@ -47,7 +47,8 @@ void HostContention::SetCpuCosts(double slowdown) {
   machine_.cpu().SetCosts({.per_packet = scale(microseconds(42)),
                            .per_frame = scale(microseconds(15)),
                            .per_byte = scale(Duration(10)),
-                           .per_connection = scale(microseconds(200) + handshake_cost),
+                           .per_connection = scale(microseconds(200)),
+                           .per_handshake = scale(handshake_cost),
                            .per_log_sync = microseconds(400),
                            .per_received_byte = scale(Duration(25)),
                            .per_wake_up = microseconds(420)});
