@@ -76,7 +76,9 @@ class RaftGroupHost final : public GroupHost {
   }
 
   void DeleteReplica(GroupId group, std::uint64_t generation) override {
-    if (slots_.contains(group)) ActivateSlot(group).Retire(GetRetiredPosition(generation));
+    if (!slots_.contains(group)) return;
+    context_.ticks.RecordActivity();
+    ActivateSlot(group).Retire(GetRetiredPosition(generation));
   }
 
   bool HasDiscardableState() const override {
