@@ -1,5 +1,6 @@
 // The commands take {"nodes": [ADDRESS or ID, ...]}, and act on every event loop of those hosts.
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <utility>
@@ -14,13 +15,35 @@
 namespace rpstore::admin {
 namespace {
 
+constexpr Duration kMaxRetryPeriod = std::chrono::seconds(6);
+
+std::vector<std::string> GetNodeNames(const Invocation& invocation) {
+  return invocation.arguments.at("nodes").get<std::vector<std::string>>();
+}
+
+// A forced recovery needs an answer from every host that it does not name. An election would only
+// lengthen its list of ranges.
+RetryPolicy MakeRecoveryRetryPolicy(Invocation& invocation) {
+  const auto select = [names = GetNodeNames(invocation)](const ClusterReport& cluster) {
+    const Result<NodeSet> named = ResolveNodes(cluster, names, /*prefer_up=*/false);
+    if (!named) return RetrySelection();
+    RetrySelection selection = SelectElectingGroups(cluster);
+    // Any retry includes the named nodes, since one that has returned meanwhile must be refused.
+    if (!selection.groups.empty() || !cluster.ListUnresponsiveHosts(*named).empty()) {
+      selection.nodes = SelectUnresponsiveNodes(cluster).nodes;
+    }
+    return selection;
+  };
+  const Duration remaining = invocation.deadline - invocation.context.runtime.Now();
+  return {std::min(kMaxRetryPeriod, remaining / 2), select, &invocation.step_timer};
+}
+
 // Passes a report and the named nodes to `done`.
-void ResolveNamedNodes(const InvocationPointer& invocation, bool prefer_up,
+void ResolveNamedNodes(const InvocationPointer& invocation, bool prefer_up, RetryPolicy retries,
                        Callback<const ClusterReportPointer&, const NodeSet&> done) {
-  auto names = invocation->arguments.at("nodes").get<std::vector<std::string>>();
   NodeSet asked_nodes;
   for (const auto& [id, node] : invocation->context.membership.nodes()) asked_nodes.insert(id);
-  auto resolve = [invocation, prefer_up, names = std::move(names),
+  auto resolve = [invocation, prefer_up, names = GetNodeNames(*invocation),
                   asked_nodes = std::move(asked_nodes),
                   done = std::move(done)](const ClusterReportPointer& cluster) mutable {
     const Result<NodeSet> nodes = ResolveNodes(*cluster, names, prefer_up);
@@ -35,17 +58,18 @@ void ResolveNamedNodes(const InvocationPointer& invocation, bool prefer_up,
     }
     done(cluster, *nodes);
   };
-  CollectReportAndSearchCoverage(invocation, {}, std::move(resolve));
+  CollectReportAndSearchCoverage(invocation, {.retries = std::move(retries)}, std::move(resolve));
 }
 
 }  // namespace
 
 void RunNodeDrain(const InvocationPointer& invocation) {
   const bool cancel = invocation->arguments.value("cancel", false);
-  ResolveNamedNodes(invocation, /*prefer_up=*/true, [=](const auto& cluster, const NodeSet& nodes) {
-    if (cancel) return CancelDrain(invocation, cluster, nodes);
-    DrainNodes(invocation, cluster, nodes, NodeMode::kDraining);
-  });
+  ResolveNamedNodes(invocation, /*prefer_up=*/true, {},
+                    [=](const auto& cluster, const NodeSet& nodes) {
+                      if (cancel) return CancelDrain(invocation, cluster, nodes);
+                      DrainNodes(invocation, cluster, nodes, NodeMode::kDraining);
+                    });
 }
 
 void RunNodeRemove(const InvocationPointer& invocation) {
@@ -55,22 +79,25 @@ void RunNodeRemove(const InvocationPointer& invocation) {
                                    invocation->arguments.value("list_id", "")};
   const auto running_nodes =
       invocation->arguments.value("running_nodes", std::map<std::string, std::string>());
-  ResolveNamedNodes(
-      invocation, /*prefer_up=*/!dead, [=](const auto& cluster, const NodeSet& nodes) {
-        const Status status = CheckRunningNodesAreKnown(
-            *cluster, running_nodes, invocation->context.membership.self().peer.address);
-        if (!status.ok()) return invocation->reply(MakeError(status));
-        if (dead) return DeclareNodesDead(invocation, *cluster, nodes, options);
-        if (options.lists_only)
-          return invocation->reply(FormatJson({{"nodes", ListNodeAddresses(*cluster, nodes)}}));
-        DrainNodes(invocation, cluster, nodes, NodeMode::kRemoved);
-      });
+  const RetryPolicy retries =
+      dead && options.accepts_data_loss ? MakeRecoveryRetryPolicy(*invocation) : RetryPolicy();
+  const auto remove_nodes = [=](const auto& cluster, const NodeSet& nodes) {
+    const Status status = CheckRunningNodesAreKnown(
+        *cluster, running_nodes, invocation->context.membership.self().peer.address);
+    if (!status.ok()) return invocation->reply(MakeError(status));
+    if (dead) return DeclareNodesDead(invocation, *cluster, nodes, options);
+    if (options.lists_only)
+      return invocation->reply(FormatJson({{"nodes", ListNodeAddresses(*cluster, nodes)}}));
+    DrainNodes(invocation, cluster, nodes, NodeMode::kRemoved);
+  };
+  ResolveNamedNodes(invocation, /*prefer_up=*/!dead, retries, remove_nodes);
 }
 
 void RunNodeSafeToStop(const InvocationPointer& invocation) {
-  ResolveNamedNodes(invocation, /*prefer_up=*/true, [=](const auto& cluster, const NodeSet& nodes) {
-    CheckNodesCanStop(invocation, *cluster, nodes);
-  });
+  ResolveNamedNodes(invocation, /*prefer_up=*/true, {},
+                    [=](const auto& cluster, const NodeSet& nodes) {
+                      CheckNodesCanStop(invocation, *cluster, nodes);
+                    });
 }
 
 }  // namespace rpstore::admin

@@ -307,12 +307,14 @@ void RunStatus(const InvocationPointer& invocation) {
   request.set_lists_busiest(true);
   request.set_lists_retained_copies(true);
   request.set_computes_bounds_digest(true);
-  CollectClusterReport(
-      invocation->context,
-      [invocation](ClusterReportPointer cluster) {
-        ReplyWithStatus(invocation, std::move(cluster));
-      },
-      {request, kRoundTimeout, {kRetryPeriod, SelectElectingGroups, &invocation->step_timer}});
+  CollectClusterReport(invocation->context,
+                       [invocation](ClusterReportPointer cluster) {
+                         ReplyWithStatus(invocation, std::move(cluster));
+                       },
+                       {request,
+                        kRoundTimeout,
+                        {kRetryPeriod, SelectElectingGroups, &invocation->step_timer},
+                        FormerLeaderPolicy::kAccept});
 }
 
 }  // namespace rpstore::admin

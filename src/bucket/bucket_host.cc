@@ -177,8 +177,12 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
       return context_.transport.ReplyError(
           incoming.reply_token, {StatusCode::kUnavailable, "the node has no such replica"});
     }
+    if (group->leader() == nullptr) {
+      return context_.transport.ReplyError(incoming.reply_token,
+                                           MakeNotLeaderStatus(GroupId{request.group()}));
+    }
     // The requester acts on the claims, which a change that a repair has planned would falsify.
-    if (group->leader() != nullptr) group->leader()->set_repair_id(0);
+    group->leader()->set_repair_id(0);
     // A barrier succeeds only while the state machine exists.
     auto send_claims = [this, group, request, token = incoming.reply_token](const Status& status) {
       if (!status.ok()) return context_.transport.ReplyError(token, status);

@@ -87,11 +87,19 @@ void AddReplicas(const wire::NodeReport& report, std::map<GroupId, GroupReport>&
   }
 }
 
-void IdentifyVoters(ClusterReport& cluster, GroupReport& group) {
+// A leader that has just resumed from a pause takes a moment to notice its successor. Returns one
+// such leader that reported a quorum, or zero.
+NodeId DemoteFormerLeaders(GroupReport& group) {
+  NodeId former_leader{};
   for (wire::ReplicaReport& replica : group.replicas) {
-    // A leader that has just resumed from a pause takes a moment to notice its successor.
-    if (Term{replica.route().term()} < group.route.term) replica.set_leader(false);
+    if (Term{replica.route().term()} >= group.route.term) continue;
+    if (HasQuorum(replica)) former_leader = NodeId{replica.node()};
+    replica.set_leader(false);
   }
+  return former_leader;
+}
+
+void IdentifyVoters(ClusterReport& cluster, GroupReport& group) {
   group.recovery_node = SelectRecoveryNode(group);
   RankReplicas(group);
   for (Peer& member : group.route.members) member = RecordVoter(member, cluster, group);
@@ -161,20 +169,27 @@ QuorumState ClassifyUnavailableGroup(const ClusterReport& cluster, const GroupRe
              : QuorumState::kAwaitsRestartConfirmation;
 }
 
-void ClassifyGroup(const ClusterReport& cluster, GroupReport& group) {
+void ClassifyGroup(const ClusterReport& cluster, NodeId accepted_leader, GroupReport& group) {
   if (HasQuorum(group.GetBestReplica())) {
     group.state = QuorumState::kAvailable;
     return;
   }
   group.blocking_dead_voter = FindBlockingDeadVoter(cluster, group);
   group.state = ClassifyUnavailableGroup(cluster, group);
+  const auto leader =
+      std::ranges::find(group.replicas, ToInteger(accepted_leader), &wire::ReplicaReport::node);
+  if (group.state != QuorumState::kElecting || leader == group.replicas.end()) return;
+  leader->set_leader(true);
+  std::rotate(group.replicas.begin(), leader, leader + 1);
+  group.state = QuorumState::kAvailable;
 }
 
 }  // namespace
 
 ClusterReport ClassifyCluster(const MembershipSnapshot& membership,
                               const wire::NodeReportRequest& request,
-                              std::map<NodeId, wire::NodeReport> reports) {
+                              std::map<NodeId, wire::NodeReport> reports,
+                              FormerLeaderPolicy policy) {
   ClusterReport cluster{.nodes = membership.nodes,
                         .reports = std::move(reports),
                         .node_list_digest = membership.node_list_digest,
@@ -190,7 +205,12 @@ ClusterReport ClassifyCluster(const MembershipSnapshot& membership,
   for (const auto& [node, report] : cluster.reports) {
     if (cluster.nodes.at(node).mode < NodeMode::kDead) AddReplicas(report, groups);
   }
-  for (auto& [id, group] : groups) IdentifyVoters(cluster, group);
+  std::map<GroupId, NodeId> accepted_leaders;
+  for (auto& [id, group] : groups) {
+    const NodeId former_leader = DemoteFormerLeaders(group);
+    accepted_leaders[id] = policy == FormerLeaderPolicy::kAccept ? former_leader : NodeId{};
+    IdentifyVoters(cluster, group);
+  }
   ClassifyNodes(membership, cluster);
 
   for (const auto& [id, generation] : membership.retired_generations)
@@ -198,7 +218,7 @@ ClusterReport ClassifyCluster(const MembershipSnapshot& membership,
   for (auto& [id, group] : groups) {
     if (IsLastGenerationRetired(membership, id, group)) continue;
     cluster.retired_groups.erase(id);
-    ClassifyGroup(cluster, group);
+    ClassifyGroup(cluster, accepted_leaders.at(id), group);
     const wire::ReplicaReport& best = group.GetBestReplica();
     const bool has_started =
         membership.routes.contains(id) || best.leader() || best.bucket_count() > 0;

@@ -21,10 +21,20 @@ struct MembershipSnapshot {
   std::uint64_t dead_nodes_digest = 0;
 };
 
+// How to treat a leader that reported a quorum in a term that is not the latest known one. Either
+// it has just resumed from a pause, or the leadership changed while the reports were collected.
+enum class FormerLeaderPolicy : std::uint8_t {
+  kIgnore,
+  // Its group is available if the voters that answered can elect a leader. Its report describes a
+  // past state of the group, so that suits only a caller that needs no more than that.
+  kAccept,
+};
+
 // Classifies every node and every group, and the completeness of `reports`, which are the replies
 // to `request`. Performs no I/O.
 ClusterReport ClassifyCluster(const MembershipSnapshot& membership,
                               const wire::NodeReportRequest& request,
-                              std::map<NodeId, wire::NodeReport> reports);
+                              std::map<NodeId, wire::NodeReport> reports,
+                              FormerLeaderPolicy policy = FormerLeaderPolicy::kIgnore);
 
 }  // namespace rpstore

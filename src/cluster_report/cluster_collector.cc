@@ -6,7 +6,6 @@
 #include <memory>
 #include <utility>
 
-#include "cluster_report/classification.h"
 #include "cluster_report/dead_leases.h"
 #include "cluster_report/node_report.h"
 #include "cluster_report/removal_record.h"
@@ -14,7 +13,9 @@
 namespace rpstore {
 namespace {
 
-// Doubles with each round.
+// The delay and the timeout double with each retry. A short timeout spares the voters that answer
+// the wait for one that stalls.
+constexpr Duration kFirstRetryTimeout = std::chrono::milliseconds(250);
 constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(400);
 
@@ -96,17 +97,20 @@ class ClusterCollector : public std::enable_shared_from_this<ClusterCollector> {
       }
     }
     const MembershipSnapshot snapshot = CaptureMembership(context_.membership, reports_);
-    ClusterReport cluster = ClassifyCluster(snapshot, options_.request, std::move(reports_));
-    const Duration timeout = retry_deadline_ - context_.runtime.Now() - retry_delay_;
+    ClusterReport cluster =
+        ClassifyCluster(snapshot, options_.request, std::move(reports_), options_.former_leaders);
+    const Duration timeout =
+        std::min(retry_timeout_, retry_deadline_ - context_.runtime.Now() - retry_delay_);
     NodeRequests retries = timeout >= kFirstRetryDelay ? ListRetries(cluster) : NodeRequests();
     if (retries.empty()) return done_(std::make_shared<const ClusterReport>(std::move(cluster)));
     reports_ = std::move(cluster.reports);
     context_.runtime.HitProbe("admin.partial_report_requested");
     *options_.retries.timer = context_.runtime.Schedule(
         retry_delay_, [self = shared_from_this(), retries = std::move(retries), timeout]() mutable {
-          self->StartRound(std::move(retries), std::min(timeout, self->options_.timeout));
+          self->StartRound(std::move(retries), timeout);
         });
     retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+    retry_timeout_ = std::min(2 * retry_timeout_, kReportTimeout);
   }
 
   NodeRequests ListRetries(const ClusterReport& cluster) const {
@@ -131,6 +135,7 @@ class ClusterCollector : public std::enable_shared_from_this<ClusterCollector> {
   Callback<ClusterReportPointer> done_;
   const TimePoint retry_deadline_ = context_.runtime.Now() + options_.retries.period;
   Duration retry_delay_ = kFirstRetryDelay;
+  Duration retry_timeout_ = kFirstRetryTimeout;
   NodeRequests requests_;  // Of the current round.
   NodeReports reports_;
 };

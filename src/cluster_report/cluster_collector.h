@@ -3,7 +3,7 @@
 #include <functional>
 #include <set>
 
-#include "cluster_report/cluster_report.h"
+#include "cluster_report/classification.h"
 #include "cluster_report/report_collection.h"
 
 namespace rpstore {
@@ -24,8 +24,9 @@ struct RetryPolicy {
 
 struct CollectionOptions {
   wire::NodeReportRequest request;
-  Duration timeout = kReportTimeout;  // Of each round.
+  Duration timeout = kReportTimeout;  // Of the first round.
   RetryPolicy retries;
+  FormerLeaderPolicy former_leaders = FormerLeaderPolicy::kIgnore;
 };
 
 // Sends `options.request` to every node, and classifies the replies.

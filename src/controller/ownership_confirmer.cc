@@ -3,12 +3,11 @@
 #include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
-#include <set>
 #include <utility>
+#include <vector>
 
 #include "base/planted_bug.h"
-#include "cluster_report/cluster_collector.h"
-#include "cluster_report/completeness.h"
+#include "cluster_report/cluster_report.h"
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
 
@@ -17,22 +16,11 @@ namespace {
 
 // Bounds a request, and each list of a resolution.
 constexpr int kMaxRangesPerAttempt = 256;
-
-// Returns the groups that have a replica, in any role or state: it may hold a newer copy, or serve
-// one later. Fails unless they are all available, and no further group can exist.
-Result<GroupSelection> SelectLiveGroups(const ClusterReport& cluster) {
-  if (Status status = CheckAllowsConfirmation(cluster); !status.ok()) return MakeError(status);
-  GroupSelection groups;
-  for (const auto& [id, group] : cluster.groups) {
-    if (group.state == QuorumState::kOrphaned && group.recovery_node == NodeId{}) continue;
-    if (!group.IsAvailable()) {
-      return MakeError(StatusCode::kUnavailable, "group {} waits for {}", FormatHexId(id),
-                       group.DescribeWait());
-    }
-    groups[id] = &group;
-  }
-  return groups;
-}
+// Every recovered group asks every other group, and all start at once.
+constexpr std::size_t kMaxPendingRequests = 32;
+// Together they outlast an election.
+constexpr std::size_t kMaxRetriesPerGroup = 12;
+constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
 
 void AddRegions(const std::vector<KeyRegion>& regions,
                 google::protobuf::RepeatedPtrField<wire::Range>& messages) {
@@ -47,63 +35,91 @@ void AddToSet(const KeyRegion& region, CoverageSet& set) { set.Add(region.range,
 
 class OwnershipConfirmer::Attempt {
  public:
-  Attempt(ControllerContext& context, BucketGroup& group)
+  Attempt(ControllerContext& context, CensusClient& census_client, BucketGroup& group)
       : context_(context),
         route_(group.replica().GetRoute()),
         withheld_(group.ListWithheldBuckets()) {
     request_.set_requester(ToInteger(route_.group));
     AddRegions(CoalesceRegions(withheld_), *request_.mutable_ranges());
-    SurveyGroups(&Attempt::RecordCursors);
+    census_request_ = census_client.RequestCensus([this](const Result<wire::Census>& census) {
+      census ? HandleCensus(*census) : Finish(census.error());
+    });
   }
 
   bool is_finished() const { return is_finished_; }
 
  private:
-  void SurveyGroups(void (Attempt::*next)(const ClusterReport&, const GroupSelection&)) {
-    wire::NodeReportRequest request;
-    request.set_computes_dead_nodes_digest(true);
-    auto check_survey = [this, next](ClusterReportPointer cluster) {
-      cluster = IncludeUnlistedGroups(std::move(cluster));
-      Result<GroupSelection> groups = SelectLiveGroups(*cluster);
-      if (!groups) return Finish(groups.error());
-      groups->erase(route_.group);
-      (this->*next)(*cluster, *groups);
-    };
-    CollectClusterReport(context_, guard_.Wrap(check_survey), {.request = request});
+  // A group that has not sent its claims.
+  struct PendingGroup {
+    NodeId leader{};  // According to the census.
+    std::uint64_t handoff_cursor = 0;
+    std::size_t retry_count = 0;
+    std::unique_ptr<Timer> retry_timer;
+  };
+
+  void HandleCensus(const wire::Census& census) {
+    for (const wire::Census::Group& group : census.groups()) {
+      if (GroupId{group.id()} == route_.group) continue;
+      pending_groups_[GroupId{group.id()}] = {NodeId{group.leader()}, group.handoff_cursor()};
+      unasked_groups_.push_back(GroupId{group.id()});
+    }
+    if (!pending_groups_.empty()) context_.runtime.HitProbe("recovery.claims_requested");
+    AskNextGroups();
   }
 
-  void RecordCursors(const ClusterReport&, const GroupSelection& groups) {
-    for (const auto& [id, group] : groups) {
-      pending_cursors_[id] = group->GetBestReplica().handoff_cursor();
+  void AskNextGroups() {
+    if (pending_groups_.empty()) return ProposeResolution();
+    while (!is_finished_ && !unasked_groups_.empty() &&
+           pending_groups_.size() - unasked_groups_.size() < kMaxPendingRequests) {
+      const GroupId group = unasked_groups_.back();
+      unasked_groups_.pop_back();
+      RequestClaims(group);
     }
-    SurveyGroups(&Attempt::RequestClaims);
   }
 
-  void RequestClaims(const ClusterReport& survey, const GroupSelection& groups) {
-    const auto has_same_id = [](const auto& left, const auto& right) {
-      return left.first == right.first;
-    };
-    if (!absl::c_equal(groups, pending_cursors_, has_same_id)) {
-      return Finish({StatusCode::kUnavailable, "a group was founded or retired"});
-    }
-    if (groups.empty()) return ProposeResolution();
-    for (const auto& [id, group] : groups) {
-      const Peer& leader = survey.nodes.at(NodeId{group->GetBestReplica().node()}).peer;
-      request_.set_group(ToInteger(id));
-      request_.set_handoff_cursor(pending_cursors_.at(id));
-      context_.transport.Call(leader, MessageType::kListClaims, request_, {},
-                              ControllerContext::kCallTimeout,
-                              guard_.Wrap([this, other = id, leader](Result<Incoming> incoming) {
-                                HandleClaims(other, leader, incoming);
-                              }));
-    }
-    context_.runtime.HitProbe("recovery.claims_requested");
+  // Retries alternate between the gossiped leader and the members. Only a leader answers.
+  NodeId SelectRecipient(GroupId group, const PendingGroup& pending) const {
+    const auto entry = context_.membership.groups().find(group);
+    if (pending.retry_count == 0 || entry == context_.membership.groups().end())
+      return pending.leader;
+    const GroupRoute& route = entry->second;
+    if (pending.retry_count % 2 == 1 && route.leader != NodeId{}) return route.leader;
+    return route.members.empty() ? pending.leader
+                                 : route.members[pending.retry_count / 2 % route.members.size()].id;
   }
 
-  void HandleClaims(GroupId other, const Peer& leader, const Result<Incoming>& incoming) {
+  void RequestClaims(GroupId other) {
+    const PendingGroup& pending = pending_groups_.at(other);
+    const auto node = context_.membership.nodes().find(SelectRecipient(other, pending));
+    if (node == context_.membership.nodes().end()) {
+      return ScheduleRetry(other, {StatusCode::kUnavailable, "its leader is unknown"});
+    }
+    request_.set_group(ToInteger(other));
+    request_.set_handoff_cursor(pending.handoff_cursor);
+    context_.transport.Call(
+        node->second.peer, MessageType::kListClaims, request_, {}, ControllerContext::kCallTimeout,
+        guard_.Wrap([this, other, leader = node->second.peer](const Result<Incoming>& incoming) {
+          incoming ? HandleClaims(other, leader, *incoming)
+                   : ScheduleRetry(other, incoming.error());
+        }));
+  }
+
+  void ScheduleRetry(GroupId other, const Status& error) {
+    PendingGroup& pending = pending_groups_.at(other);
+    // Compatibility with 0.6.0: its followers answer too, and do not invalidate a planned repair.
+    const bool may_ask_followers = context_.membership.version_gate().IsFinalized();
+    if (!may_ask_followers || ++pending.retry_count > kMaxRetriesPerGroup ||
+        FindGroupInSameTerm() == nullptr) {
+      return Finish(error.AddContext("group " + FormatHexId(other)));
+    }
+    context_.runtime.HitProbe("recovery.claims_retried");
+    pending.retry_timer = context_.runtime.Schedule(
+        kRetryDelay, guard_.Wrap([this, other] { RequestClaims(other); }));
+  }
+
+  void HandleClaims(GroupId other, const Peer& leader, const Incoming& incoming) {
     wire::ClaimsReply reply;
-    if (!incoming) return Finish(incoming.error().AddContext("group " + FormatHexId(other)));
-    if (!incoming->ParseBody(reply)) return Finish({StatusCode::kCorruption, "malformed claims"});
+    if (!incoming.ParseBody(reply)) return Finish({StatusCode::kCorruption, "malformed claims"});
     for (const wire::Range& range : reply.undecided()) AddToSet(ParseRegion(range), claimed_);
     for (const wire::Range& range : reply.owned()) {
       AddToSet(ParseRegion(range), claimed_);
@@ -114,8 +130,8 @@ class OwnershipConfirmer::Attempt {
     wire::HandoffId& last_attempt = *resolution_.add_last_attempts();
     last_attempt.set_source(ToInteger(other));
     last_attempt.set_attempt(reply.last_attempt());
-    pending_cursors_.erase(other);
-    if (pending_cursors_.empty()) ProposeResolution();
+    pending_groups_.erase(other);
+    AskNextGroups();
   }
 
   // Of two withheld copies, the one with the lower (epoch, group) is deleted first. Only then is
@@ -182,7 +198,9 @@ class OwnershipConfirmer::Attempt {
   const GroupRoute route_;
   const std::vector<BucketDescriptor> withheld_;
   wire::ClaimsRequest request_;
-  std::map<GroupId, std::uint64_t> pending_cursors_;  // Of the groups that have not sent claims.
+  std::shared_ptr<CensusClient::Request> census_request_;
+  std::map<GroupId, PendingGroup> pending_groups_;
+  std::vector<GroupId> unasked_groups_;  // A subset of `pending_groups_`.
   CoverageSet claimed_;
   CoverageSet superseded_;  // A subset of `claimed_`.
   wire::OwnershipResolution resolution_;
@@ -199,8 +217,9 @@ void OwnershipConfirmer::RunRound() {
   for (BucketGroup* group : context_.buckets.groups()) {
     if (!group->NeedsConfirmation() || !group->replica().IsLeader()) continue;
     std::unique_ptr<Attempt>& attempt = attempts_[group->replica().group()];
-    if (attempt == nullptr) attempt = std::make_unique<Attempt>(context_, *group);
+    if (attempt == nullptr) attempt = std::make_unique<Attempt>(context_, census_client_, *group);
   }
+  if (attempts_.empty()) census_client_.ResetCoordinator();
 }
 
 }  // namespace rpstore

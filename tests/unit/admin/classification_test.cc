@@ -118,6 +118,17 @@ TEST(ClassificationTest, QuorumStates) {
   }
 }
 
+TEST(ClassificationTest, FormerLeaderIsAcceptedOnlyOnRequestAndBesideAQuorum) {
+  TestFleet fleet;
+  fleet.membership.routes.at(GroupId{1}).term = Term{2};
+  EXPECT_FALSE(fleet.Classify().groups.at(GroupId{1}).IsAvailable());
+  const ClusterReport cluster = fleet.Classify(FormerLeaderPolicy::kAccept);
+  EXPECT_TRUE(cluster.groups.at(GroupId{1}).IsAvailable());
+  EXPECT_EQ(cluster.completeness.keys, KeyCoverage::kComplete);
+  fleet.StopNodes({2, 3});
+  EXPECT_FALSE(fleet.Classify(FormerLeaderPolicy::kAccept).groups.at(GroupId{1}).IsAvailable());
+}
+
 TEST(ClassificationTest, RetirementCoversOnlyItsGenerations) {
   TestFleet fleet;
   fleet.membership.retired_generations[GroupId{1}] = 0;

@@ -76,7 +76,7 @@ class TestFleet {
     membership.routes.erase(GroupId{2});
   }
 
-  ClusterReport Classify() const {
+  ClusterReport Classify(FormerLeaderPolicy policy = FormerLeaderPolicy::kIgnore) const {
     wire::NodeReportRequest request;
     request.set_computes_bounds_digest(true);
     request.set_lists_handoffs(true);
@@ -85,7 +85,7 @@ class TestFleet {
       if (!report.has_dead_nodes_digest())
         report.set_dead_nodes_digest(membership.dead_nodes_digest);
     }
-    return ClassifyCluster(membership, request, std::move(replies));
+    return ClassifyCluster(membership, request, std::move(replies), policy);
   }
 
   MembershipSnapshot membership;
