@@ -13,10 +13,17 @@ namespace rpstore::admin {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
+// Most groups have logged a published setting by then.
+constexpr Duration kFirstPollDelay = std::chrono::milliseconds(100);
+// A poll needs only the leaders, so it does not wait long for a stalled node. Its timeout doubles
+// with each repetition, up to kReportTimeout.
+constexpr Duration kFirstPollTimeout = std::chrono::milliseconds(300);
+// After its first round, a poll asks only the groups that lag or elect a leader, for this long.
+constexpr Duration kRetryPeriod = std::chrono::seconds(1);
 // Outlasts an election. An unavailable group may never return, and one whose leader's clock is
 // behind cannot reach the cutoff.
 constexpr Duration kMaxWaitAfterLogging = std::chrono::seconds(5);
-// A group whose leader changes during a report looks unavailable in it.
+// A group whose leader changes during its estimate reports none.
 constexpr int kMaxEstimateAttemptCount = 3;
 constexpr std::size_t kMaxNamedGroups = 8;
 
@@ -36,7 +43,7 @@ std::string DescribePeriod(Duration period) {
 }
 
 // Passes ok to `done` if every key has an available owner whose report satisfies `predicate`.
-void CheckOwners(const InvocationPointer& invocation, const wire::NodeReportRequest& request,
+void CheckOwners(const InvocationPointer& invocation, const CollectionOptions& options,
                  const ReplicaPredicate& predicate, OwnerCheckCallback done,
                  bool is_repetition = false) {
   auto check_report = [=, done = std::move(done)](const ClusterReportPointer& report) mutable {
@@ -62,10 +69,10 @@ void CheckOwners(const InvocationPointer& invocation, const wire::NodeReportRequ
     // A bucket that moved between two nodes' reports is in neither.
     if (!completeness.ok() || is_repetition) return done(cluster, completeness);
     invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
-      CheckOwners(invocation, request, predicate, std::move(done), /*is_repetition=*/true);
+      CheckOwners(invocation, options, predicate, std::move(done), /*is_repetition=*/true);
     });
   };
-  CollectReportAndSearchCoverage(invocation, {.request = request}, std::move(check_report));
+  CollectReportAndSearchCoverage(invocation, options, std::move(check_report));
 }
 
 // A change that has succeeded is in the log of every range, and a leader with an estimate has
@@ -113,11 +120,14 @@ Result<RetentionCheck> CheckEstimates(const ClusterReport& cluster, const Status
 void CollectEstimates(const InvocationPointer& invocation, Duration period, std::int64_t cutoff_us,
                       std::optional<std::uint64_t> lengthened_version, int attempt_count,
                       Callback<Result<RetentionCheck>> done) {
-  wire::NodeReportRequest request;
-  request.set_proposed_cutoff_us(cutoff_us);
+  // A leader reports an estimate only after a read barrier.
+  CollectionOptions options{
+      .retries = {kReportTimeout + kRetryPeriod, SelectElectingGroups, &invocation->step_timer},
+      .former_leaders = FormerLeaderPolicy::kAccept};
+  options.request.set_proposed_cutoff_us(cutoff_us);
   const TimePoint start_time = invocation->context.runtime.Now();
   CheckOwners(
-      invocation, request, &wire::ReplicaReport::has_expiring_record_count,
+      invocation, options, &wire::ReplicaReport::has_expiring_record_count,
       [=, done = std::move(done)](const ClusterReport& cluster, const Status& coverage) mutable {
         const bool may_shorten =
             !lengthened_version || !IsLatestLoggedVersion(cluster, *lengthened_version);
@@ -185,21 +195,42 @@ bool HaveAvailableRangesLoggedVersion(const ClusterReport& cluster, std::uint64_
   return has_available_range;
 }
 
+RetrySelection SelectLaggingGroups(const ClusterReport& cluster, std::uint64_t version) {
+  RetrySelection selection = SelectElectingGroups(cluster);
+  for (const auto& [id, group] : cluster.SelectAvailableGroups()) {
+    const wire::ReplicaReport& leader = group->GetBestReplica();
+    if (!HasLoggedVersion(leader, version) || leader.is_expiry_suspended())
+      selection.groups.insert(id);
+  }
+  return selection;
+}
+
 // `logged_time` is when a report first found the version in all available ranges.
 void PollRetention(const InvocationPointer& invocation, const RetentionState& expected,
-                   std::optional<TimePoint> logged_time, Callback<Result<std::string>> done) {
+                   Duration timeout, std::optional<TimePoint> logged_time,
+                   Callback<Result<std::string>> done) {
   const std::uint64_t version = expected.setting_version;
   const TimePoint start_time = invocation->context.runtime.Now();
+  const RetryPolicy retries{
+      std::min(timeout + kRetryPeriod, invocation->deadline - start_time),
+      [version](const ClusterReport& cluster) { return SelectLaggingGroups(cluster, version); },
+      &invocation->step_timer};
+  // A version that a former leader has applied is committed.
   CheckOwners(
-      invocation, {}, [version](const auto& replica) { return HasLoggedVersion(replica, version); },
+      invocation,
+      {.timeout = timeout, .retries = retries, .former_leaders = FormerLeaderPolicy::kAccept},
+      [version](const auto& replica) { return HasLoggedVersion(replica, version); },
       [=, done = std::move(done)](const ClusterReport& cluster, const Status& coverage) mutable {
         const TimePoint now = invocation->context.runtime.Now();
         const Status versions = CheckLoggedVersionsAreKnown(invocation->context, cluster);
         const bool is_logged =
             versions.ok() && (coverage.ok() || HaveAvailableRangesLoggedVersion(cluster, version));
         logged_time = is_logged ? std::optional(logged_time.value_or(now)) : std::nullopt;
-        const bool is_last = now + kPollInterval + (now - start_time) >= invocation->deadline ||
-                             (is_logged && now - *logged_time >= kMaxWaitAfterLogging);
+        const bool is_last =
+            now + kPollInterval +
+                    std::max(now - start_time, std::min(2 * timeout, kReportTimeout)) >=
+                invocation->deadline ||
+            (is_logged && now - *logged_time >= kMaxWaitAfterLogging);
         const Status expiry = CheckNoExpiryIsSuspended(cluster);
         if (is_logged && coverage.ok() && expiry.ok() &&
             (is_last || HaveGroupsReachedCutoff(cluster, expected))) {
@@ -214,7 +245,8 @@ void PollRetention(const InvocationPointer& invocation, const RetentionState& ex
                         : "some ranges may keep their earlier period")));
         }
         invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
-          PollRetention(invocation, expected, logged_time, std::move(done));
+          PollRetention(invocation, expected, std::min(2 * timeout, kReportTimeout), logged_time,
+                        std::move(done));
         });
       });
 }
@@ -240,10 +272,8 @@ void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration peri
 
 void WaitUntilRetentionIsLogged(const InvocationPointer& invocation, const RetentionState& expected,
                                 Callback<Result<std::string>> done) {
-  // A report that starts before the groups can have logged it may wait seconds for an unresponsive
-  // node.
-  invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
-    PollRetention(invocation, expected, std::nullopt, std::move(done));
+  invocation->ScheduleStep(kFirstPollDelay, [=, done = std::move(done)]() mutable {
+    PollRetention(invocation, expected, kFirstPollTimeout, std::nullopt, std::move(done));
   });
 }
 

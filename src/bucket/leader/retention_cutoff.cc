@@ -60,7 +60,8 @@ void RetentionCutoff::ScheduleSettingProposal(int attempt_count) {
   if (attempt_count == 0) return;
   setting_timer_ = context_.host.runtime.Schedule(kSettingProposalDelay, [this, attempt_count] {
     const SettingEntry entry = context_.host.membership.settings().GetEntry("retention");
-    if (entry.version <= context_.state.retention.setting_version) return;
+    const RetentionState& current = context_.state.retention;
+    if (entry.version <= current.setting_version && !current.IsExpirySuspended()) return;
     Tick();
     ScheduleSettingProposal(attempt_count - 1);
   });

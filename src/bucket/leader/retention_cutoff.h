@@ -19,8 +19,9 @@ class RetentionCutoff {
 
   // Called about once a second.
   void Tick();
-  // Logs a newer retention setting before the next tick. Each attempt asks another member.
-  void ScheduleSettingProposal(int attempt_count = 2);
+  // Logs a newer retention setting, and the result of its check, before the next tick. Each attempt
+  // asks another member.
+  void ScheduleSettingProposal(int attempt_count = 6);
   // Returns whether the group has logged this node's retention period, if there is one. Otherwise
   // starts an attempt to log it, even if the group has no bucket.
   bool EnsureSettingIsLogged();
