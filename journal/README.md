@@ -34,6 +34,8 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [disk-confirmation](disk-confirmation.md): Resuming after a power loss without the machines that stay off.
 - [membership-lease](membership-lease.md): Stopping dead nodes that keep running behind a partition.
 - [forced-recovery-ownership](forced-recovery-ownership.md): One owner per key after a forced recovery and `repair`.
+- [cluster-report](cluster-report.md): One classified report, and operator commands as pure functions of it.
+- [control-plane-at-scale](control-plane-at-scale.md): Forced recovery, `status` and retention while nodes stall.
 - [orphaned-routes](orphaned-routes.md): Gossiped groups that have no replica left.
 
 ## Buckets
@@ -160,7 +162,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [b5-round-exceeds-read-budget](bug-b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes` (partly fixed).
 - [b6-retries-end-before-timeout](bug-b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
 - [blocked-port-keeps-leader](bug-blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them (partly fixed).
-- [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes (partly fixed).
+- [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes.
 - [concurrent-streams-fail-on-slow-link](bug-concurrent-streams-fail-on-slow-link.md): Many streams of one client time out together on a slow link (open).
 - [existing-buckets-exceed-memory](bug-existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
 - [expired-write-lands-after-pause](bug-expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).

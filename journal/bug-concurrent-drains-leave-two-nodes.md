@@ -1,4 +1,4 @@
-# concurrent-drains-leave-two-nodes: two simultaneous drains left two active nodes (partly fixed)
+# concurrent-drains-leave-two-nodes: two simultaneous drains left two active nodes
 
 **Found by:** an independent model-run test of the operator's cluster commands.
 
@@ -11,10 +11,9 @@
 That first fix missed seeds that could not reach each other. Now a remaining host counts only if it has saved the mode, and its reply lists every drain that it knows.
 Two sides of a partition could still drain each other. So if a named host has not saved the mode, more hosts must have saved it than not.
 
-**Open:** A node with no replica is exempt from both checks, as in 0.5.0. The final audit's run of the script met that: one node was still empty from an earlier drain,
-and its drain passed just after another had counted on it. The same two commands in quick succession show it too. Nothing is lost. No fix was tried, since the audited
-build would have changed. A fix must still let an empty node leave a cluster that already has fewer than three other active nodes and no drain.
+A node with no replica was still exempt from both checks, so that it could leave a cluster with fewer than three other active nodes. Its drain therefore passed just after
+another drain had counted on it. Now it is exempt only if it could not receive replicas anyway, or no draining node has any left. That became a few lines once `PlanDrain` was a pure function.
 
 **Cost:** While half of the active hosts are silent, a drain of a silent node that still has replicas waits.
 
-**Tests:** `NodeCommandsTest.ConcurrentDrainsLeaveThreeActiveNodes`, the three tests `NodeCommandsTest.Drains*LeaveThreeActiveNodes`, and `StatusSummaryTest.DrainThatLeavesTwoActiveNodesIsReported`. Expected failure: `NodeCommandsTest.DrainOfAnEmptyNodeDuringAnotherDrainLeavesThreeActiveNodes`.
+**Tests:** `NodeCommandsTest.ConcurrentDrainsLeaveThreeActiveNodes`, the three tests `NodeCommandsTest.Drains*LeaveThreeActiveNodes`, and `StatusSummaryTest.DrainThatLeavesTwoActiveNodesIsReported`, `NodeCommandsTest.DrainOfAnEmptyNodeDuringAnotherDrainLeavesThreeActiveNodes` and `DrainPlanTest`.

@@ -1,4 +1,4 @@
-/* The rule by which a survey concludes that it lists every group: CheckEveryGroupIsListed.
+/* The rule by which a survey concludes that it lists every group: AssessCompleteness.
  *
  * One group is founded, at any time, on hosts 0 to 2 of five. It replaces members through a learner, and a former
  * member keeps its replica for any time. Hosts stop, start, are removed once they are no members,

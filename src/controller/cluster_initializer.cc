@@ -27,9 +27,9 @@ ClusterVersion GetCommonVersion(const Membership& membership) {
 
 }  // namespace
 
-ClusterInitializer::ClusterInitializer(ControllerContext& context, GroupBootstrapper& founder)
+ClusterInitializer::ClusterInitializer(ControllerContext& context, GroupBootstrapper& bootstrapper)
     : context_(context),
-      bootstrapper_(founder),
+      bootstrapper_(bootstrapper),
       agreement_(context),
       start_time_(context.runtime.Now()) {
   const auto register_step = [this](MessageType type,

@@ -15,7 +15,7 @@ namespace rpstore {
 // once, so a cluster has exactly one however often and wherever init runs or is interrupted.
 class ClusterInitializer {
  public:
-  ClusterInitializer(ControllerContext& context, GroupBootstrapper& founder);
+  ClusterInitializer(ControllerContext& context, GroupBootstrapper& bootstrapper);
 
   // See Controller::InitializeCluster.
   void Initialize(const std::map<std::string, std::string>& settings, Duration timeout,

@@ -54,7 +54,7 @@ class NodeController final : public Controller {
     bootstrapper_.BootstrapGroup(std::move(done));
   }
 
-  // A group that has never had a leader is not published, because its founding may still fail.
+  // A group that has never had a leader is not published, because its bootstrap may still fail.
   void OnRouteChanged(GroupId group) override {
     const Replica* replica = context_.groups.FindReplica(group);
     if (replica == nullptr) return;

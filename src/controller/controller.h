@@ -8,7 +8,7 @@
 
 namespace rpstore {
 
-// Acts on this node's local decisions: publishes routes and load; founds, repairs, balances and
+// Acts on this node's local decisions: publishes routes and load; bootstraps, repairs, balances and
 // retires groups; obeys node modes; and applies the placement policy to the buckets that it leads.
 class Controller {
  public:
@@ -20,7 +20,7 @@ class Controller {
   // the cluster already existed.
   virtual void InitializeCluster(std::map<std::string, std::string> settings, Duration timeout,
                                  Callback<Result<bool>> done) = 0;
-  // Founds one empty group, led by this node.
+  // Bootstraps one empty group, led by this node.
   virtual void BootstrapGroup(Callback<Result<GroupId>> done) = 0;
   virtual void OnRouteChanged(GroupId group) = 0;
   // Returns the time since this node started, or resumed from a pause of several seconds.

@@ -37,7 +37,7 @@ void GroupBootstrapper::BootstrapGroup(Callback<Result<GroupId>> done) {
   auto finish = [this, group, done = std::move(done)](const Status& status) mutable {
     is_bootstrapping_ = false;
     if (!status.ok()) {
-      spdlog::info("cannot found group {:016x}: {}", ToInteger(group), status.message());
+      spdlog::info("cannot bootstrap group {:016x}: {}", ToInteger(group), status.message());
       return done(MakeError(status));
     }
     ++bootstrapped_count_;
@@ -50,7 +50,7 @@ void GroupBootstrapper::BootstrapGroup(Callback<Result<GroupId>> done) {
 void GroupBootstrapper::BootstrapMissingGroups() {
   if (is_bootstrapping_ || !IsShortOfGroups()) return bootstrap_time_.reset();
   if (!IsNewNode()) {
-    // While a large cluster starts, the groups that seem to be missing are still being founded.
+    // While a large cluster starts, the groups that seem to be missing are still being created.
     const std::size_t group_count = context_.membership.groups().size();
     if (!bootstrap_time_ || group_count > observed_group_count_ + kMaxGrowthDuringShortage) {
       observed_group_count_ = group_count;
@@ -71,7 +71,7 @@ bool GroupBootstrapper::IsShortOfGroups() {
       !placement::IsEligible(membership.self()) || membership.self().load.has_disk_fault) {
     return false;
   }
-  // The founder becomes a voter.
+  // This node becomes a voter.
   if (context_.groups.HasSlowSyncs() && placement::HasGroupOfFastHosts(membership.nodes()))
     return false;
   const placement::Topology& topology = context_.GetTopology();

@@ -6,7 +6,7 @@
 
 namespace rpstore {
 
-// Keeps the cluster at about kGroupsPerNode groups per node, by founding those that this node
+// Keeps the cluster at about kGroupsPerNode groups per node, by bootstrapping those that this node
 // lacks.
 class GroupBootstrapper {
  public:

@@ -7,7 +7,7 @@
 namespace rpstore {
 
 // Withdraws from gossip the routes of groups whose replicas were all deleted, as after an
-// interrupted founding or a lost retirement. Only a member that deleted its own replica does so:
+// interrupted bootstrap or a lost retirement. Only a member that deleted its own replica does so:
 // the route of a group that lost its disks stays, and `status` reports it, until `repair` runs.
 class RouteCollector {
  public:
