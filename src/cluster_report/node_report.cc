@@ -52,7 +52,7 @@ void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& r
     report.add_outgoing_voters(ToInteger(voter.id));
   }
   for (const MemberStatus& member : status.members) {
-    if (!status.waiting_for.empty() && !member.learner) {
+    if (!status.has_quorum && !member.learner) {
       ToWire(member.peer, *report.add_latest_voters());
     }
     if (member.stall_time > Duration{}) report.add_stalled_members(ToInteger(member.peer.id));

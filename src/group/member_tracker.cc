@@ -304,9 +304,17 @@ std::string MemberTracker::DescribeCommitStall() const {
   return fmt::format("log writes on {}", fmt::join(stalled_members, ", "));
 }
 
+bool MemberTracker::IsCommitStalled() const {
+  return raft_.IsLeader() && commit_stall_ticks_ >= kCommitStallTicks;
+}
+
+bool MemberTracker::HasQuorum() const {
+  return raft_.leader() != NodeId{} && !raft_.HasLostQuorum() && !IsCommitStalled();
+}
+
 std::string MemberTracker::DescribeMissingQuorum() const {
-  if (raft_.IsLeader() && commit_stall_ticks_ >= kCommitStallTicks) return DescribeCommitStall();
-  if (raft_.leader() != NodeId{} && !raft_.HasLostQuorum()) return "";
+  if (HasQuorum()) return "";
+  if (IsCommitStalled()) return DescribeCommitStall();
   std::vector<std::string> silent_voters;
   for (const MemberStatus& member : ListMembers()) {
     const NodeId node = member.peer.id;

@@ -60,7 +60,8 @@ class MemberTracker {
   // Returns whether two unfenced voters run in one process, as a forced recovery may leave them.
   bool HasColocatedVoters() const;
   std::vector<MemberStatus> ListMembers() const;
-  // Returns the value of ReplicaStatus::waiting_for.
+  // These two return ReplicaStatus::has_quorum and ReplicaStatus::waiting_for.
+  bool HasQuorum() const;
   std::string DescribeMissingQuorum() const;
   // Returns an error unless the voters outside `dead_members` provably hold every committed entry,
   // and know of no damage. It asks them for their state, so a later call may succeed. `is_damaged`
@@ -101,6 +102,7 @@ class MemberTracker {
   const Contact* FindRecentContact(NodeId node) const;
   bool IsVerifiedAndIntact(NodeId node) const;
   bool IsCommittedMember(NodeId node) const;
+  bool IsCommitStalled() const;
   std::string DescribeCommitStall() const;
   void ProbeKnownMembers();
   void CountStallTicks();

@@ -103,6 +103,7 @@ ReplicaStatus RaftReplica::GetStatus() const {
           .compacted_index = raft_.log().compaction_point().index,
           .members = members_.ListMembers(),
           .joint_configuration = configuration.IsJoint() ? configuration : raft::Configuration(),
+          .has_quorum = members_.HasQuorum(),
           .waiting_for = members_.DescribeMissingQuorum()};
 }
 

@@ -47,8 +47,8 @@ struct ReplicaStatus {
   LogIndex compacted_index{};  // The log has only the entries after it.
   std::vector<MemberStatus> members;
   raft::Configuration joint_configuration;  // Empty unless the log ends with a joint one.
-  // Empty if this replica has a leader with a quorum; otherwise names the nodes that it waits for.
-  std::string waiting_for;
+  bool has_quorum = false;  // It has a leader that hears from a quorum and can commit.
+  std::string waiting_for;  // For display. Unless `has_quorum`, names the nodes that it waits for.
 };
 
 // The statement that `follower`, at some time after a read began, was verified and had seen no

@@ -93,7 +93,7 @@ void NodeMonitor::Sampler::TakeSample() {
                             return !status.verified || status.is_behind;
                           }));
   replicas_without_quorum.Set(
-      absl::c_count_if(statuses, [](const auto& status) { return !status.waiting_for.empty(); }));
+      absl::c_count_if(statuses, [](const auto& status) { return !status.has_quorum; }));
   disk_available_bytes.Set(context.membership.self().load.disk_available_bytes);
   connections.Set(context.transport.GetStats().open_connections);
   const auto expiry_time = context.runtime.network().GetCertificateExpiry();
