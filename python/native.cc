@@ -56,9 +56,10 @@ py::dict GetStats(Client& client) {
   const ClientStats stats = RunWithoutGil([&] { return client.GetStats(); });
   return py::dict("operations"_a = stats.operations, "messages"_a = stats.messages,
                   "retries"_a = stats.retries, "hedges"_a = stats.hedges,
-                  "forwards"_a = stats.forwards, "broadcasts"_a = stats.broadcasts,
-                  "iams"_a = stats.iams, "wire_bytes"_a = stats.wire_bytes,
-                  "image_entries"_a = stats.image_entries, "connections"_a = stats.connections);
+                  "refused_hedges"_a = stats.refused_hedges, "forwards"_a = stats.forwards,
+                  "broadcasts"_a = stats.broadcasts, "iams"_a = stats.iams,
+                  "wire_bytes"_a = stats.wire_bytes, "image_entries"_a = stats.image_entries,
+                  "connections"_a = stats.connections);
 }
 
 using OptionalMicroseconds = std::optional<std::int64_t>;  // Since 1970.

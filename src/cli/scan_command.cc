@@ -168,6 +168,7 @@ void PrintStats(ScanStats stats, Clock::duration output_duration) {
       {"requests", stats.requests},
       {"retries", stats.retries},
       {"hedges", stats.hedges},
+      {"refused_hedges", stats.refused_hedges},
       {"slowest_node", stats.slowest_node},
       {"slowest_node_ms", ToMilliseconds(stats.slowest_node_time)}};
   PrintDiagnostic(json.dump());

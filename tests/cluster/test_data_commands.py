@@ -71,7 +71,7 @@ def test_scan_options_across_buckets(shared_cluster: Cluster) -> None:
     assert (result.stdout, stats["records"]) == ("200\n", 200)
     assert set(stats) == {"records", "buckets", "groups", "forwards", "iams", "wire_bytes",
                           "elapsed_ms", "phases_ms", "requests", "retries", "hedges",
-                          "slowest_node", "slowest_node_ms"}
+                          "refused_hedges", "slowest_node", "slowest_node_ms"}
     assert abs(sum(stats["phases_ms"].values()) - stats["elapsed_ms"]) < 0.01
 
 

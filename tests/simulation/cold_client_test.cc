@@ -7,6 +7,7 @@
 
 #include "protocol/frame.h"
 #include "rpstore/key_codec.h"
+#include "simulation/harness/scenario_steps.h"
 #include "simulation/harness/sim_cluster.h"
 
 namespace rpstore {
@@ -177,6 +178,37 @@ TEST_P(ColdClientTest, RefreshAfterAFewForwardsTeachesTheOtherMoves) {
     world_.RunFor(20ms);
   }
   EXPECT_LT(writer.core().GetStats().forwards - forward_count, kMoveCount / 2);
+}
+
+TEST_P(ColdClientTest, ReaderThatWasForwardedLearnsOfLaterMovesWhileItReadsOtherKeys) {
+  SimClient& reader = cluster_.AddClient();
+  const auto count_forwards = [&](const std::string& key) {
+    const ScanOptions options{.from = key, .to = key + '\1'};
+    return reader.Scan(options).value().stats.forwards;
+  };
+  const auto move_bucket = [&](const std::string& key) {
+    const GroupRoute owner = cluster_.FindLeader(key)->replica().GetRoute();
+    const auto& routes = cluster_.node(0)->context().membership.groups();
+    const auto target = std::ranges::find_if(
+        routes, [&](const auto& entry) { return CountCommonMembers(owner, entry.second) == 0; });
+    return cluster_.MoveBucket(key, GroupRoute(target->second)).ToString();
+  };
+  const auto read_other_keys = [&] {
+    for (int count = 0; count < 300; ++count) {
+      reader.Get(DrawKey(kHistorySpan));
+      world_.RunFor(20ms);
+    }
+  };
+  read_other_keys();
+  const std::string first_key = DrawKey(kHistorySpan);
+  ASSERT_EQ(move_bucket(first_key), "ok");
+  count_forwards(first_key);
+  for (int round = 0; round < 3; ++round) {
+    const std::string key = DrawKey(kHistorySpan);
+    ASSERT_EQ(move_bucket(key), "ok");
+    read_other_keys();
+    EXPECT_EQ(count_forwards(key), 0);
+  }
 }
 
 TEST_P(ColdClientTest, SimultaneousClientsShareTheFetchesOfEachPage) {

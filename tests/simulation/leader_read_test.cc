@@ -60,6 +60,17 @@ TEST_F(LeaderReadTest, StripesNeedNoMessageBetweenTheReplicas) {
   EXPECT_GE(world.GetProbeCount("group.read_position_reached") - reached_count, 6);
 }
 
+TEST_F(LeaderReadTest, ReplyOfAFormerLeaderThatRanABarrierIsUsed) {
+  const NodeId successor = cluster.node(replicas[1])->context().membership.self().peer.id;
+  cluster.FindLeader("key")->replica().TransferLeadership(successor);
+  world.RunFor(milliseconds(100));
+  ASSERT_EQ(cluster.FindReplicaNodes("key").front(), replicas[1]);
+  const ScanStats stats = reader.Scan().value().stats;
+  EXPECT_EQ(stats.records, 1);
+  EXPECT_EQ(stats.requests, 1);
+  EXPECT_GT(world.GetProbeCount("client.term_check_failed"), 0);
+}
+
 TEST_F(LeaderReadTest, ReplyOfADeposedLeaderIsDiscarded) {
   SimulatedMachine& old_leader = cluster.machine(replicas[0]);
   old_leader.Pause();

@@ -19,6 +19,9 @@ constexpr int kLatenciesPerHedgeDelay = 4;
 constexpr Duration kFetchTimeout = 5s;
 // A refresh is one request, and these forwards have cost at least as many.
 constexpr int kForwardsPerSectionRefresh = 4;
+constexpr int kReadsPerSectionRefresh = 8;
+// Without a forward for this long, buckets move too rarely for those refreshes to pay off.
+constexpr Duration kMaxForwardAge = 60s;
 constexpr std::uint64_t kRouteChangesPerTableRefresh = 8;
 
 }  // namespace
@@ -58,12 +61,24 @@ void IndexFetcher::RecordForward(std::string_view key) {
   const auto entry = FindSection(key);
   if (entry == sections_.end() || context_.view.is_transient()) return;
   Section& section = entry->second;
+  if (section.fetch_time) last_forward_time_ = context_.runtime.Now();
   if (++section.forward_count >= kForwardsPerSectionRefresh && !IsRecent(section.lookup)) {
     FetchSection(entry, /*needs_pages=*/!section.fetch_time);
   }
   if (context_.view.route_change_count() >= route_change_count_ + kRouteChangesPerTableRefresh &&
       !IsRecent(table_lookup_)) {
     FetchTable();
+  }
+}
+
+void IndexFetcher::RecordRead(std::string_view key) {
+  if (last_forward_time_ < context_.runtime.Now() - kMaxForwardAge) return;
+  const auto entry = FindSection(key);
+  if (entry == sections_.end() || context_.view.is_transient()) return;
+  Section& section = entry->second;
+  if (++section.read_count >= kReadsPerSectionRefresh && section.fetch_time &&
+      !IsRecent(section.lookup)) {
+    FetchSection(entry, /*needs_pages=*/false);
   }
 }
 
@@ -154,7 +169,7 @@ void IndexFetcher::ApplyTable(const wire::RouteTable& table) {
 
 void IndexFetcher::FetchSection(SectionMap::iterator entry, bool needs_pages) {
   Section& section = entry->second;
-  section.forward_count = 0;
+  section.forward_count = section.read_count = 0;
   const auto next = std::next(entry);
   const KeyRange range{entry->first, next == sections_.end() ? GetEndKey() : next->first};
   wire::SectionRequest request;

@@ -26,6 +26,9 @@ class IndexFetcher {
   void AwaitSection(std::string_view key, Task done);
   // A request for `key` was forwarded. Every few of these refresh its section and the routes.
   void RecordForward(std::string_view key);
+  // A read of `key` has succeeded. While buckets move, every few of these refresh its section, so
+  // that the next read need not be forwarded.
+  void RecordRead(std::string_view key);
 
   // How long a fetch waits for one node. It follows the recent latencies, because thousands of new
   // clients queue at the servers, and must not fetch twice then.
@@ -36,6 +39,7 @@ class IndexFetcher {
     std::vector<Peer> servers;  // One for each attempt, or fewer. Not empty.
     bool has_history = false;
     int forward_count = 0;                // Since the last fetch.
+    int read_count = 0;                   // Likewise.
     std::optional<TimePoint> fetch_time;  // The start of the last fetch.
     HedgedLookup lookup;
   };
@@ -58,6 +62,7 @@ class IndexFetcher {
   bool has_table_ = false;
   // ClusterView::route_change_count after the latest table.
   std::uint64_t route_change_count_ = 0;
+  TimePoint last_forward_time_ = TimePoint::min();
   SectionMap sections_;
 };
 

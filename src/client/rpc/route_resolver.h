@@ -27,6 +27,7 @@ class RouteResolver {
   void LocateKey(const std::string& key, Task done);
   // A request for `key` was forwarded or redirected.
   void RecordForward(std::string_view key) { fetcher_.RecordForward(key); }
+  void RecordRead(std::string_view key) { fetcher_.RecordRead(key); }
 
  private:
   bool CountMiss(std::string_view key, bool needs_history);

@@ -409,6 +409,7 @@ class ScanOperation final : public Operation {
     ScanOutcome outcome;
     if (IsComplete()) {
       fetcher_.RecordSuccess();
+      context_.resolver.RecordRead(range_.low);
       outcome.result = merger_.TakeRecords();
     } else {
       outcome.end.resume = GetResumeOptions();

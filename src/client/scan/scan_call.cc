@@ -32,7 +32,9 @@ void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
   const Status status = context_.ReceiveReply(plan_.target, answer, reply);
   if (!status.ok()) return done(*this, status, reply, {});
   RecordReply(*answer, reply);
-  if (!term_check_ || !HasCoveringPiece(reply)) {
+  // A forward drops the claims.
+  if (!term_check_ || reply.ignores_term_claims() || reply.header().forwards() > 0 ||
+      !HasCoveringPiece(reply)) {
     is_answered_ = true;
     return done(*this, status, reply, answer->attachment);
   }

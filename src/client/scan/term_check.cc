@@ -72,7 +72,6 @@ void TermCheck::AwaitResult(Callback<Status> done) {
 }
 
 Status TermCheck::CheckLeaderReply(Context& context, const wire::ScanReply& reply) const {
-  if (reply.header().forwards() > 0) return Status::Ok();  // A forward drops the claims.
   for (const Claim& claim : claims_) {
     for (const wire::FollowerRecord& record : reply.follower_records()) {
       if (record.group() == claim.request.claim().group() &&

@@ -29,6 +29,8 @@ std::optional<TermClaim> FindTermClaim(
   std::optional<TermClaim> found;
   for (const wire::TermClaim& claim : claims) {
     if (GroupId{claim.group()} != replica.group()) continue;
+    if (!replica.IsLeader() || Term{claim.term()} < replica.GetAppliedPosition().term)
+      return std::nullopt;
     // Compatibility with 0.6.0: its clients would accept the confirmation of a superseded follower.
     if (!claim.compares_verification() &&
         !replica.GetVerificationRecord(NodeId{claim.follower()}).IsEmpty()) {
@@ -117,9 +119,13 @@ void ScanExecution::Start(std::vector<BucketGroup*> groups, ExecutionTokens toke
   }
   const std::vector<KeyRange> intervals = ListIntervals();
   pending_barrier_count_ = groups.size();
+  reply_.set_ignores_term_claims(!term_claims_.empty());
   for (BucketGroup* group : groups) {
     const BarrierOptions options = MakeBarrierOptions(group->replica(), timeout);
-    if (options.claim) AddFollowerRecords(group->replica(), *options.claim, reply_);
+    if (options.claim) {
+      reply_.set_ignores_term_claims(false);
+      AddFollowerRecords(group->replica(), *options.claim, reply_);
+    }
     if (!term_claims_.empty())
       applied_indexes_[group->replica().group()] = group->replica().GetAppliedIndex();
     group->PinIntervals(intervals, options,
