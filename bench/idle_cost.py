@@ -33,7 +33,8 @@ def read_process_counters(pid: int) -> Counter[str]:
     for thread in Path(f"/proc/{pid}/task").iterdir():
         run_nanoseconds, _, run_count = map(int, (thread / "schedstat").read_text().split())
         counters.update(cpu_microseconds=run_nanoseconds // 1000, wakeups=run_count)
-    io_counters = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+    io_lines = Path(f"/proc/{pid}/io").read_text().splitlines()
+    io_counters = dict(line.split(": ") for line in io_lines)
     counters.update(disk_bytes=int(io_counters["write_bytes"]))
     return counters
 
@@ -54,7 +55,8 @@ def measure_interval(cluster: Cluster, seconds: float) -> Json:
     start_time, start_counters = time.monotonic(), read_counters(cluster)
     time.sleep(seconds)
     duration, end_counters = time.monotonic() - start_time, read_counters(cluster)
-    rates = {name: (value - start_counters[name]) / duration for name, value in end_counters.items()}
+    rates = {name: (value - start_counters[name]) / duration
+             for name, value in end_counters.items()}
     return {"cores": round(rates["cpu_microseconds"] / 1e6, 3),
             **{name: round(rate / len(cluster.nodes), 1) for name, rate in rates.items()}}
 

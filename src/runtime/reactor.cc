@@ -15,9 +15,10 @@ using TimerGrid = std::chrono::seconds;
 
 class AsioTimer final : public Timer {
  public:
-  AsioTimer(Reactor& reactor, TimePoint expiry_time, Duration period, TimePoint grid_origin, Task task)
-      : state_(std::make_shared<State>(
-            State{Clock(reactor.get_executor(), expiry_time), period, grid_origin, std::move(task)})) {
+  AsioTimer(Reactor& reactor, TimePoint expiry_time, Duration period, TimePoint grid_origin,
+            Task task)
+      : state_(std::make_shared<State>(State{Clock(reactor.get_executor(), expiry_time), period,
+                                             grid_origin, std::move(task)})) {
     Wait(state_);
   }
 
@@ -92,7 +93,8 @@ void Reactor::FinishIteration() {
 }
 
 std::unique_ptr<Timer> Reactor::StartTimer(Duration delay, Duration period, Task task) {
-  return std::make_unique<AsioTimer>(*this, std::chrono::steady_clock::now() + delay, period, creation_time_, std::move(task));
+  return std::make_unique<AsioTimer>(*this, std::chrono::steady_clock::now() + delay, period,
+                                     creation_time_, std::move(task));
 }
 
 void Reactor::DiscardTasks() {
