@@ -1,6 +1,8 @@
 #include "client/call_queue.h"
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
 namespace rpstore::client {
 namespace {
@@ -40,8 +42,8 @@ void CallQueue::PushCall(Receiver& receiver, Mutations mutations, Done done, Dur
     const std::size_t mutation_count = ClampMutationCount(completion.mutation_count);
     last_iteration_mutation_count_ += mutation_count;
     pending_mutation_count_ += mutation_count;
-    iterations_.back().push_back(
-        {std::move(completion), std::move(mutations), now, caller_deadline});
+    iterations_.back().push_back({std::move(completion), std::move(mutations), now, caller_deadline,
+                                  now + kMaxDelaysBeforeRefusal * max_delay});
   }
   if (std::exchange(is_posted_, true)) return;
   post_time_ = now;
@@ -54,25 +56,59 @@ void CallQueue::FinishCall(std::size_t mutation_count) {
   pending_mutation_count_ -= ClampMutationCount(mutation_count);
 }
 
+std::size_t CallQueue::ComputeCallLimit(Duration elapsed) const {
+  const bool had_backlog = iteration_duration_ > Duration{};
+  if (elapsed <= kMaxIterationTime && !had_backlog) return kMaxMutationsPerIteration;
+  const auto count = static_cast<std::int64_t>(previous_call_count_) * kMaxIterationTime /
+                     std::max(elapsed, Duration(1));
+  return std::max(kMinCallsPerIteration, static_cast<std::size_t>(count));
+}
+
+void CallQueue::RefuseOverdueCalls(TimePoint now) {
+  std::vector<Call>& calls = iterations_.front();
+  auto call = calls.begin();
+  for (; call != calls.end() && call->refusal_time <= now; ++call) {
+    pending_mutation_count_ -= ClampMutationCount(call->completion.mutation_count);
+    refusals_.push_back(std::move(call->completion));
+  }
+  calls.erase(calls.begin(), call);
+}
+
+bool CallQueue::TakeCalls(std::size_t max_count) {
+  std::vector<Call>& calls = iterations_.front();
+  was_limited_ = calls.size() > max_count;
+  if (was_limited_) {
+    const auto end = calls.begin() + static_cast<std::ptrdiff_t>(max_count);
+    std::move(calls.begin(), end, std::back_inserter(running_calls_));
+    calls.erase(calls.begin(), end);
+    return true;
+  }
+  running_calls_.swap(calls);
+  if (iterations_.size() == 1) {
+    last_iteration_mutation_count_ = 0;
+    return false;
+  }
+  iterations_.pop_front();
+  return true;
+}
+
 void CallQueue::RunIteration() {
   std::unique_lock lock(mutex_);
-  running_calls_.swap(iterations_.front());
-  std::vector<Completion> refusals = std::exchange(refusals_, {});
-  const bool has_backlog = iterations_.size() > 1;
-  const bool is_paced = started_call_count_ >= kMaxUnpacedCalls && !running_calls_.empty();
   const TimePoint now = runtime_.Now();
+  const Duration elapsed = now - std::exchange(post_time_, now);
+  const std::size_t call_limit = ComputeCallLimit(elapsed);
+  // After a single pause, the second iteration has no limit again.
+  if (was_limited_ && iterations_.front().size() > call_limit) RefuseOverdueCalls(now);
+  const bool has_backlog = TakeCalls(call_limit);
+  previous_call_count_ = running_calls_.size();
+  std::vector<Completion> refusals = std::exchange(refusals_, {});
+  const bool is_paced = started_call_count_ >= kMaxUnpacedCalls && !running_calls_.empty();
   is_posted_ = has_backlog || is_paced;
-  iteration_duration_ = has_backlog ? now - post_time_ : Duration{};
-  post_time_ = now;
-  if (has_backlog) {
-    iterations_.pop_front();
-  } else {
-    last_iteration_mutation_count_ = 0;
-  }
+  iteration_duration_ = has_backlog ? elapsed : Duration{};
   lock.unlock();
   if (has_backlog && !is_paced) runtime_.Post([this] { RunIteration(); });
   started_call_count_ += running_calls_.size();
-  for (auto& [completion, mutations, call_time, caller_deadline] : running_calls_) {
+  for (auto& [completion, mutations, call_time, caller_deadline, refusal_time] : running_calls_) {
     completion.receiver->StartCall(ConvertToBatch(std::move(mutations)), call_time, caller_deadline,
                                    std::move(completion.done));
   }

@@ -28,6 +28,12 @@ class CallQueue {
   // took to start its calls. See journal/batch-admission.md.
   static constexpr std::size_t kMaxUnpacedCalls = 4 * kMaxMutationsPerIteration;
   static constexpr int kPacingFactor = 7;
+  // A thread that lacks CPU time starts only as many calls as it handles in this time. Each step of
+  // a write takes an iteration, so longer ones would let every write miss its deadline.
+  static constexpr Duration kMaxIterationTime = std::chrono::milliseconds(200);
+  static constexpr std::size_t kMinCallsPerIteration = 16;
+  // Such a thread refuses the calls that have waited for this many times their `max_delay`.
+  static constexpr int kMaxDelaysBeforeRefusal = 2;
 
   // A single mutation has its own form, so that no vector is allocated on one thread and freed on
   // another.
@@ -68,12 +74,20 @@ class CallQueue {
     Mutations mutations;
     TimePoint call_time;
     TimePoint caller_deadline;
+    TimePoint refusal_time;
   };
 
+  // These three require the lock. ComputeCallLimit returns how many calls may start, if the loop
+  // took `elapsed` for the previous ones. TakeCalls returns whether calls remain.
+  std::size_t ComputeCallLimit(Duration elapsed) const;
+  void RefuseOverdueCalls(TimePoint now);
+  bool TakeCalls(std::size_t max_count);
   void RunIteration();
 
   Runtime& runtime_;
-  // These three are confined to the loop.
+  // These five are confined to the loop.
+  std::size_t previous_call_count_ = 0;
+  bool was_limited_ = false;  // The previous iteration has left calls because of its time.
   std::vector<Call> running_calls_;
   std::size_t started_call_count_ = 0;
   std::unique_ptr<Timer> pacing_timer_;

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "rpstore/limits.h"
+#include "simulation/harness/route_load.h"
 #include "simulation/harness/scenario_steps.h"
 #include "support/known_bug.h"
 
@@ -192,6 +193,35 @@ TEST(ForgottenConnectionTest, FirstRequestSucceedsOverNewConnections) {
   EXPECT_TRUE(client.Scan());
   forget_connections();
   EXPECT_TRUE(client.Administer("config-get"));
+}
+
+TEST(CongestedLinkTest, ClientKeepsItsConnectionsAndSendsFewerMessages) {
+  SimCluster cluster(
+      {.node_count = 12, .settings = {{"placement", "scatter"}, {"bucket-capacity", "32KiB"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimulatedWorld& world = cluster.world();
+  RouteLoad load(cluster, 100, /*route_count=*/100);
+  world.RunFor(30s);
+  const ClientStats before = load.client().core().GetStats();
+  // Most packets get through only when TCP has retransmitted them twice.
+  for (int count = 0; count < 12; ++count) {
+    world.network().IsolateMachine(load.client().machine(), LinkCutMode::kHold);
+    world.RunFor(850ms);
+    world.network().HealAllLinks();
+    world.RunFor(3ms);
+  }
+  const ClientStats after = load.client().core().GetStats();
+  EXPECT_GT(world.GetProbeCount("client.loss_recorded"), 0);
+  EXPECT_EQ(world.GetProbeCount("transport.dropped_connection_replaced"), 0);
+  EXPECT_LE(world.GetProbeCount("transport.trial_connection_opened"), 2);
+  EXPECT_LT(after.messages - before.messages, (after.operations - before.operations) / 2);
+
+  world.RunFor(5s);
+  for (int route = 0; route < 100; ++route) {
+    const TimePoint start_time = world.Now();
+    ASSERT_TRUE(load.client().Insert(fmt::format("R{}/9a", route), "value").ok());
+    ASSERT_LT(world.Now() - start_time, 100ms);
+  }
 }
 
 TEST(ForgottenConnectionTest, PausedClusterGetsNoNewConnection) {

@@ -13,7 +13,7 @@
 namespace rpstore::client {
 namespace {
 
-constexpr int kParallelPingCount = 3;
+constexpr std::size_t kParallelPingCount = 3;
 constexpr std::size_t kMaxResolvedAddresses = 32;  // Each name takes a thread.
 constexpr Duration kConfirmationDelay = std::chrono::milliseconds(250);
 constexpr Duration kMaxPingTimeout = std::chrono::seconds(3);
@@ -101,12 +101,19 @@ void ClusterBinding::StartRound() {
 }
 
 void ClusterBinding::PingMoreSeeds() {
-  for (int count = 0; count < kParallelPingCount; ++count) PingNextSeed();
+  for (std::size_t count = CountNextPings(); count > 0; --count) PingNextSeed();
   round_timer_ = runtime_.Schedule(GetConfirmationDelay(), [this] { PingMoreSeeds(); });
 }
 
-// If thousands of clients start at once, the seeds are late because of their TLS handshakes. At a
-// fixed interval, every client would end up connecting to every seed.
+// If thousands of clients start at once, the seeds are late because of their TLS handshakes. A
+// client therefore starts with the votes that it needs, and doubles its pings at growing intervals.
+std::size_t ClusterBinding::CountNextPings() const {
+  if (!runtime_.network().UsesTls() || seeds_.size() <= kParallelPingCount)
+    return kParallelPingCount;
+  const bool needs_one_vote = pinned_id_ != ClusterId{} && pinged_count_ == 0;
+  return needs_one_vote ? 1 : std::max<std::size_t>(2, pinged_count_);
+}
+
 Duration ClusterBinding::GetConfirmationDelay() const {
   if (!runtime_.network().UsesTls()) return kConfirmationDelay;
   return std::min(timeout_ / 3, 2 * (kConfirmationDelay + runtime_.Now() - round_start_time_));

@@ -62,8 +62,9 @@ class ClusterBinding {
   void AddWaiter(TimePoint deadline, bool is_command, Callback<Result<Peer>> done);
   void ScheduleExpiry();
   void StartRound();
-  // Pings three more seeds now, and again periodically until one answers.
+  // Pings more seeds now, and again periodically until one answers.
   void PingMoreSeeds();
+  std::size_t CountNextPings() const;
   // Returns how long the round now waits for an answer before it turns to further seeds.
   Duration GetConfirmationDelay() const;
   void PingNextSeed();

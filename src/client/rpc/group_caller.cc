@@ -20,8 +20,6 @@ constexpr Duration kLateSampleInterval = milliseconds(20);
 constexpr int kOwnDelaysPerRoundTrip = 4;
 constexpr Duration kMinOwnDelay = milliseconds(10);
 constexpr Duration kOwnDelayLifetime = std::chrono::seconds(1);
-// Every other node that the client could ask meanwhile may need a handshake too.
-constexpr Duration kHandshakeAllowance = milliseconds(500);
 
 // In case no relay can reach the leader, one in kRetriesPerBypass retries goes straight to it after
 // this many timeouts. More would flood a leader that is only slow.
@@ -105,7 +103,7 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now,
   }
   attempt.target = target != nullptr ? *target : ChooseMember(miss_failures);
   attempt.awaits_handshake = context_.transport->NeedsTlsHandshake(attempt.target);
-  if (attempt.awaits_handshake) attempt.timeout += kHandshakeAllowance;
+  if (attempt.awaits_handshake) attempt.timeout += LeaderResolver::kHandshakeAllowance;
   return attempt;
 }
 
@@ -204,7 +202,7 @@ bool GroupCaller::AreRepliesLate() const {
 
 TimePoint GroupCaller::GetStallTime(const Attempt& attempt) const {
   return attempt.send_time + GetExpectedLatency() +
-         (attempt.awaits_handshake ? kHandshakeAllowance : Duration{});
+         (attempt.awaits_handshake ? LeaderResolver::kHandshakeAllowance : Duration{});
 }
 
 Duration GroupCaller::GetAttemptTimeout() const {

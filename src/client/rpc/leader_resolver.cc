@@ -50,14 +50,16 @@ void LeaderResolver::AskNextNode(std::uint64_t id) {
     return lookups_.extract(id).mapped().done(
         MakeError(StatusCode::kUnavailable, "{} look-ups got no answer", kMaxRounds));
   }
-  lookup.timer = context_.runtime.Schedule(
-      kLookupInterval * (lookup.slowdown << lookup.round_count++), [this, id] { AskNextNode(id); });
   const Peer node = lookup.avoided.failed_peers.emplace_back(ChooseNode(lookup));
   lookup.silent_nodes.push_back(node);
+  const bool needs_handshake = context_.transport->NeedsTlsHandshake(node);
+  // The stalled request has already waited for the handshake of its relay.
+  const Duration delay =
+      kLookupInterval * (lookup.slowdown << lookup.round_count++) +
+      (needs_handshake && node != lookup.relay ? kHandshakeAllowance : Duration{});
+  lookup.timer = context_.runtime.Schedule(delay, [this, id] { AskNextNode(id); });
   // A timeout makes the node unreachable, and the client would connect to yet another.
-  const Duration timeout = context_.transport->NeedsTlsHandshake(node)
-                               ? context_.timeout
-                               : lookup.slowdown * kLookupTimeout;
+  const Duration timeout = needs_handshake ? context_.timeout : lookup.slowdown * kLookupTimeout;
   wire::LocateRequest request;
   context_.FillRequestHeader(Epoch{}, kLookupTimeout, Suspicion::kSlow, *request.mutable_header());
   request.set_key(lookup.key);

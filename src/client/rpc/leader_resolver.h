@@ -13,6 +13,9 @@ class LeaderResolver {
  public:
   // Between the look-up requests for one group. It doubles while they get no answer.
   static constexpr Duration kLookupInterval = std::chrono::milliseconds(50);
+  // The additional time for a TLS handshake. Any other node that could be asked meanwhile may need
+  // one too.
+  static constexpr Duration kHandshakeAllowance = std::chrono::milliseconds(500);
 
   struct GroupAnswer {
     Peer node;  // The one that answered.

@@ -41,7 +41,7 @@ TimePoint GroupWriter::Advance(TimePoint now) {
   requests_.ReviewRequests(now);
   // A part that is sent just before its deadline turns a certain refusal into an unknown outcome.
   const Duration max_delay = GetMaxQueueDelay(context_.timeout);
-  const Duration min_remaining_time = std::min(caller_.GetStallThreshold(), max_delay);
+  const Duration min_remaining_time = std::min(caller_.GetExpectedLatency(), max_delay);
   if (RefuseParts(now + min_remaining_time, now) && IsOverloaded(now))
     shedding_until_ = now + max_delay;
   while (!queue_.empty() && CanSend(now) && SendNextRequest(now)) continue;

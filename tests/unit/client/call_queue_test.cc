@@ -88,6 +88,24 @@ TEST_F(CallQueueTest, PauseWithFewCallsRefusesNone) {
   EXPECT_EQ(started_count, kIterationCalls);
 }
 
+TEST_F(CallQueueTest, ThreadThatLacksCpuTimeKeepsItsIterationsShortAndRefusesTheExcess) {
+  // Each call takes 1 ms, and two are submitted meanwhile.
+  PushCalls(2);
+  const TimePoint end_time = world.Now() + 10s;
+  while (world.Now() < end_time) {
+    const std::size_t previous_count = started_count;
+    ASSERT_TRUE(world.RunUntil([&] { return started_count > previous_count; }));
+    const std::size_t count = started_count - previous_count;
+    EXPECT_LE(count * 1ms, 2 * CallQueue::kMaxIterationTime);
+    machine.Pause();
+    PushCalls(2 * count);
+    world.RunFor(count * 1ms);
+    machine.Resume();
+  }
+  EXPECT_GT(started_count, 9500);
+  EXPECT_GT(refused_count, 5000);
+}
+
 TEST_F(CallQueueTest, CallsAreRefusedOnlyWhileTheBacklogExceedsTheirMaxDelay) {
   machine.Pause();
   PushCalls(1);

@@ -91,6 +91,13 @@ TEST_F(ClusterBindingTest, OnlyThreeOfManySeedsArePinged) {
   EXPECT_EQ(transport_->GetStats().messages_sent, 3);
 }
 
+TEST_F(ClusterBindingTest, SlowTlsHandshakesCauseFewFurtherPings) {
+  StartSeeds(std::vector<std::uint64_t>(30, 0xa));
+  world_.network().SetConditions({.extra_connect_delay = 2s, .uses_tls = true});
+  ASSERT_TRUE(BindNewClient().ok());
+  EXPECT_LE(transport_->GetStats().messages_sent, 8);
+}
+
 TEST_F(ClusterBindingTest, OneOfTwoSeedsIsAcceptedAfter250Milliseconds) {
   StartSeeds({0xa, 0xa});
   world_.machine(0).CutPower();

@@ -46,5 +46,40 @@ TEST_F(RequestSlotsTest, ManyPausesShareTheSlotsWithRequestsUntilTheyCease) {
   EXPECT_EQ(held_slots.size(), 999);
 }
 
+TEST_F(RequestSlotsTest, RareLossesAndThoseOfOneStalledHostLimitNothing) {
+  for (std::uint64_t count = 0; count < 1000; ++count) {
+    count % 20 == 0 ? slots.RecordLoss(NodeId{count + 1}, runtime.Now()) : slots.RecordDelivery();
+    ASSERT_FALSE(slots.congestion().IsCongested(runtime.Now()));
+  }
+  for (int count = 0; count < 10; ++count) slots.RecordLoss(NodeId{1}, runtime.Now() - 1s);
+  AwaitSlots(1000);
+  EXPECT_EQ(held_slots.size(), 1000);
+}
+
+TEST_F(RequestSlotsTest, FrequentLossesHalveTheRequestsInFlightUntilTheyCease) {
+  AwaitSlots(40);
+  for (std::uint64_t node = 1; node < 10; ++node)
+    slots.RecordLoss(NodeId{node}, runtime.Now() - 1s);
+  held_slots.clear();
+  AwaitSlots(100);
+  EXPECT_EQ(held_slots.size(), 20);
+  slots.RecordLoss(NodeId{1}, runtime.Now());
+  held_slots.clear();
+  world.RunFor(1ms);
+  EXPECT_EQ(held_slots.size(), 10);
+  world.RunFor(3s);
+  EXPECT_EQ(held_slots.size(), 80);
+}
+
+TEST_F(RequestSlotsTest, DeliveriesEndACongestionEarly) {
+  for (std::uint64_t node = 1; node < 10; ++node) slots.RecordLoss(NodeId{node}, runtime.Now());
+  AwaitSlots(100);
+  EXPECT_EQ(held_slots.size(), 1);
+  for (int count = 0; count < 25; ++count) slots.RecordDelivery();
+  held_slots.clear();
+  world.RunFor(1ms);
+  EXPECT_EQ(held_slots.size(), 99);
+}
+
 }  // namespace
 }  // namespace rpstore::client

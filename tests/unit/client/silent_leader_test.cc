@@ -64,5 +64,19 @@ TEST_F(SilentLeaderTest, LookupStartsEarlyIfTheLeaderWasSilentInAnotherGroup) {
   EXPECT_EQ(caller.GetFirstLookupTime(attempt), attempt.send_time + 50ms);
 }
 
+TEST_F(SilentLeaderTest, ClientWhoseOwnThreadIsLateWaitsLongerUntilItHasRecovered) {
+  RequestSlots slots(runtime_);
+  SharedCallerState shared(context_, slots);
+  GroupCaller caller(context_, shared, route_.group);
+  GroupCaller::Attempt attempt = caller.PlanAttempt(/*is_direct=*/true, runtime_.Now());
+  world_.RunFor(attempt.timeout);
+  shared.RecordOwnDelay(runtime_.Now(), 300ms);
+  EXPECT_GT(caller.GetFirstLookupTime(attempt), runtime_.Now());
+  EXPECT_FALSE(caller.CheckTimeout(attempt, runtime_.Now()));
+  world_.RunFor(1s);
+  EXPECT_EQ(caller.GetFirstLookupTime(attempt), attempt.send_time + 250ms);
+  EXPECT_TRUE(caller.CheckTimeout(attempt, runtime_.Now()));
+}
+
 }  // namespace
 }  // namespace rpstore::client

@@ -235,6 +235,20 @@ TEST_F(TransportTest, CrashNotifiesListenersAndRestartReconnects) {
   EXPECT_EQ(GetCallStatus(client_), "ok");
 }
 
+TEST_F(TransportTest, ClientBacksOffFromANodeThatRefusesConnections) {
+  server_machine_.Crash();
+  int attempt_count = 0;
+  for (int count = 0; count < 500; ++count) {
+    client_.Send(peer_, MessageType::kWrite, MakeBody(""), {});
+    attempt_count += static_cast<int>(client_.GetStats().open_connections);
+    world_.RunFor(milliseconds(10));
+  }
+  EXPECT_LT(attempt_count, 25);
+  StartServer({.self = kServerId});
+  world_.RunFor(milliseconds(700));
+  EXPECT_EQ(GetCallStatus(client_), "ok");
+}
+
 TEST_F(TransportTest, NewNodeAtOldAddressRefusesRequests) {
   StartServer({.self = NodeId{12}});
   EXPECT_THAT(GetCallStatus(client_), StartsWith("unavailable"));

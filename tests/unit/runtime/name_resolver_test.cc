@@ -16,6 +16,7 @@ namespace {
 
 std::atomic<bool> are_slow_names_blocked = false;
 std::atomic<int> slow_lookup_count = 0;
+std::atomic<int> counted_lookup_count = 0;
 std::promise<void> lookup_thread_exit;
 std::function<void()> before_detach;
 std::function<void()> after_connect;
@@ -33,6 +34,10 @@ extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo
     addrinfo* last = *result;
     while (last->ai_next != nullptr) last = last->ai_next;
     return resolve("127.0.0.1", service, hints, &last->ai_next);
+  }
+  if (name == "counted.invalid") {
+    ++counted_lookup_count;
+    return resolve("127.0.0.1", service, hints, result);
   }
   if (name == "exit.invalid") {
     lookup_thread_exit.set_value_at_thread_exit();
@@ -158,6 +163,21 @@ TEST(NameResolverTest, LookupThreadDoesNotExitBeforeItIsDetached) {
   before_detach = nullptr;
   thread_exit.wait();
   EXPECT_EQ(status_at_detach, std::future_status::timeout);
+}
+
+TEST(NameResolverTest, AddressesAreReusedForAShortTime) {
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create({}).value();
+  counted_lookup_count = 0;
+  int resolution_count = 0;
+  for (; counted_lookup_count < 3; ++resolution_count) {
+    std::optional<std::vector<std::string>> addresses;
+    loop->network().ResolveAddress("counted.invalid:7400", [&](std::vector<std::string> result) {
+      addresses = std::move(result);
+    });
+    ASSERT_TRUE(RunLoopUntil(*loop, [&] { return addresses.has_value(); }));
+    ASSERT_EQ(*addresses, std::vector<std::string>{"127.0.0.1:7400"});
+  }
+  EXPECT_GT(resolution_count, 3);
 }
 
 TEST(NameResolverTest, FailedLookupIsUnavailable) {

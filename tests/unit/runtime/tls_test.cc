@@ -1,3 +1,4 @@
+#include <dlfcn.h>
 #include <gmock/gmock.h>
 #include <linux/filter.h>
 #include <openssl/ssl.h>
@@ -5,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
+#include <atomic>
 #include <filesystem>
 #include <fstream>
 
@@ -12,6 +14,23 @@
 #include "runtime/tls/tls_context.h"
 #include "simulated_runtime/recording_endpoint.h"
 #include "unit/runtime/runtime_fixture.h"
+
+namespace {
+
+std::atomic<bool> are_server_handshakes_blocked = false;
+std::atomic<int> server_step_count = 0;
+
+}  // namespace
+
+// Replaces OpenSSL's function in this program.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int SSL_do_handshake(SSL* session) {
+  if (SSL_is_server(session) == 1) {
+    ++server_step_count;
+    are_server_handshakes_blocked.wait(true);
+  }
+  return reinterpret_cast<int (*)(SSL*)>(dlsym(RTLD_NEXT, "SSL_do_handshake"))(session);
+}
 
 namespace rpstore {
 namespace {
@@ -36,9 +55,8 @@ class TlsTest : public testing::Test {
   void ConnectAndSend(const std::string& client_directory, const std::string& server_directory) {
     client_loop_ = EventLoop::Create({client_directory}).value();
     server_loop_ = EventLoop::Create({server_directory}).value();
-    const std::string address = PickFreeAddress();
-    server_.Listen(*server_loop_, address);
-    client_.Connect(*client_loop_, address);
+    server_.Listen(*server_loop_, address_);
+    client_.Connect(*client_loop_, address_);
     client_.Send("request");
   }
 
@@ -58,6 +76,7 @@ class TlsTest : public testing::Test {
   }
 
   TemporaryDirectory directory_;
+  const std::string address_ = PickFreeAddress();
   std::unique_ptr<EventLoop> client_loop_;
   std::unique_ptr<EventLoop> server_loop_;
   RecordingEndpoint client_;
@@ -75,6 +94,24 @@ TEST_F(TlsTest, CarriesFramesAndRoles) {
   server_.connection->Send("", {&reply, 1});
   ASSERT_TRUE(RunUntil([&] { return !client_.frames.empty(); }));
   EXPECT_TRUE(client_.frames[0] == reply.view());
+}
+
+TEST_F(TlsTest, HandshakeThatGetsNoCpuTimeDelaysNoEstablishedConnection) {
+  ConnectAndSend(IssueDirectory("ca", Role::kWriter), IssueDirectory("ca", Role::kNode));
+  ASSERT_TRUE(RunUntil([&] { return server_.frames.size() == 1; }));
+  const std::unique_ptr<Connection> established = std::move(server_.connection);
+  are_server_handshakes_blocked = true;
+  server_step_count = 0;
+  RecordingEndpoint late_client;
+  late_client.Connect(*client_loop_, address_);
+  late_client.Send("late");
+  EXPECT_TRUE(RunUntil([] { return server_step_count == 1; }));
+  client_.Send("prompt");
+  EXPECT_TRUE(RunUntil([&] { return server_.frames.size() == 2; }));
+  are_server_handshakes_blocked = false;
+  are_server_handshakes_blocked.notify_all();
+  ASSERT_TRUE(RunUntil([&] { return server_.frames.size() == 3; }));
+  EXPECT_THAT(server_.frames, testing::ElementsAre("request", "prompt", "late"));
 }
 
 TEST_F(TlsTest, ReplacedFilesTakeEffectOnlyIfConsistentAndOfTheSameRole) {
