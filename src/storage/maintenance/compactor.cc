@@ -14,6 +14,8 @@ constexpr Duration kRetryDelay = std::chrono::seconds(5);
 // The time for a checkpoint to release the files that a job has replaced.
 constexpr Duration kDeletionDelay = std::chrono::milliseconds(200);
 constexpr std::size_t kMaxSmallFiles = 32;
+// In flushes. A busy store merges most younger runs soon, so measuring their garbage is wasted.
+constexpr RunSequence kMinMeasuredRunAge = 16;
 
 // On a saturated core, a job that yields gets too little time to keep up with the writes.
 bool IsCompactionLagging(const Partition* partition) {
@@ -58,9 +60,13 @@ bool Compactor::RunStep() {
   if (is_lagging) sweep_->job_bytes.reset();
   std::vector<CompactionTask> tasks = PlanCompaction(partitions, *sweep_->limits, rewrites_,
                                                      context_.filter().min_time, sweep_->job_bytes);
+  const RunSequence min_age = sweep_->limits == &kBusyLimits ? kMinMeasuredRunAge : 0;
+  const RunSequence max_measured_sequence =
+      std::max(partitions_.last_sequence(), min_age) - min_age;
   if (!tasks.empty()) {
     StartJob(std::move(tasks), !is_lagging);
-  } else if (GarbageMeasurement measurement(partitions); !measurement.empty()) {
+  } else if (GarbageMeasurement measurement(partitions, max_measured_sequence);
+             !measurement.empty()) {
     StartMeasurement(std::move(measurement));
   } else {
     sweep_->has_dead_records |=

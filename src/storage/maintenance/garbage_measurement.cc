@@ -40,6 +40,14 @@ class BlockCursor {
            std::max<std::uint32_t>(block.raw_bytes, 1);
   }
 
+  // Appended records lie between the blocks of older tables, even if the tables' bounds overlap.
+  bool HasBlockOverlapping(const BlockInfo& other) const {
+    if (other.last_key < source_.clip.low || other.first_key >= source_.clip.high) return false;
+    const TableContents& contents = *source_.contents;
+    const std::size_t index = contents.FindBlock(other.first_key);
+    return index < contents.block_count() && contents.GetBlock(index).first_key <= other.last_key;
+  }
+
   Status SeekBlock(std::size_t index, bool skips_values) {
     if (std::exchange(block_index_, index) == index) return {};
     auto decoded = source_.contents->ReadBlocks({index, index + 1}, IoMode::kBlocking)
@@ -104,9 +112,7 @@ Status MeasureTable(std::span<ReadSource> sources, std::uint64_t& decoded_bytes,
     const BlockInfo block = contents.GetBlock(index);
     std::vector<BlockCursor*> older_cursors;
     for (BlockCursor& older : std::span(cursors).subspan(1)) {
-      const KeyRange& clip = older.source().clip;
-      if (clip.low <= block.last_key && block.first_key < clip.high)
-        older_cursors.push_back(&older);
+      if (older.HasBlockOverlapping(block)) older_cursors.push_back(&older);
     }
     if (older_cursors.empty() && !has_filter) continue;
     RP_RETURN_IF_ERROR(cursor.SeekBlock(index, /*skips_values=*/!has_filter));
@@ -163,10 +169,12 @@ bool HasFilteredBytesAbove(const TableRef& table, std::uint64_t percent) {
   return garbage != nullptr && garbage->filtered_bytes * 100 > GetDiskBytes(table) * percent;
 }
 
-GarbageMeasurement::GarbageMeasurement(std::span<Partition* const> partitions) {
+GarbageMeasurement::GarbageMeasurement(std::span<Partition* const> partitions,
+                                       RunSequence max_sequence) {
   for (const Partition* partition : partitions) {
     const std::span<const Run> runs = partition->run_list().GetStoredRuns();
     for (std::size_t index = 0; index < runs.size(); ++index) {
+      if (runs[index].sequence > max_sequence) continue;
       for (const TableRef& table : runs[index].tables) {
         std::vector<ReadSource> sources = ListSources(table, runs.subspan(index + 1));
         if (!sources.empty()) items_.push_back({table.table, std::move(sources)});
@@ -184,7 +192,7 @@ Status GarbageMeasurement::Execute() {
     std::vector<ReadSource> sources = std::move(item.sources);
     const TableGarbage empty{.clip = sources.front().clip, .filter = sources.front().filter};
     TableGarbage garbage = empty;
-    const Status status = MeasureTable(sources, decoded_bytes, garbage);
+    Status status = MeasureTable(sources, decoded_bytes, garbage);
     if (!status.ok() && status.code() != StatusCode::kCorruption) return status;
     results_.push_back(status.ok() ? garbage : empty);
   }

@@ -23,7 +23,8 @@ bool HasFilteredBytesAbove(const TableRef& table, std::uint64_t percent);
 // unless its clip or filter changes.
 class GarbageMeasurement {
  public:
-  explicit GarbageMeasurement(std::span<Partition* const> partitions);
+  // Skips the runs whose sequence is above `max_sequence`.
+  GarbageMeasurement(std::span<Partition* const> partitions, RunSequence max_sequence);
 
   bool empty() const { return items_.empty(); }
   // Reads the tables, or only the first ones if that takes long. It blocks. A damaged table counts

@@ -73,6 +73,7 @@ class PartitionMap {
                    std::span<const Run> replacements);
   // Returns a sequence above that of every existing run.
   RunSequence AllocateSequence() { return ++last_sequence_; }
+  RunSequence last_sequence() const { return last_sequence_; }
 
   std::uint64_t EstimateBytes(const KeyRange& range);
   std::vector<PartitionRuns> PinAllRuns();

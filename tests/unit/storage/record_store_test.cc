@@ -381,6 +381,21 @@ TEST(RecordStoreTest, ErasingOrShrinkingAFewLargeValuesFreesTheirDiskSpace) {
   }
 }
 
+TEST(RecordStoreTest, ErasedLargeValuesAreFreedWhileTheStoreStaysBusy) {
+  StoreHarness harness;
+  harness.store().AddBoundary(MakeNumberedKey(6000));
+  harness.PutRecords(0, 6000);
+  const RecordMap large_records = harness.PutRecords(0, 6000, /*step=*/200, 100'000);
+  harness.SettleCompaction();
+  for (const auto& [key, value] : large_records) harness.store().Erase(key);
+  for (std::uint64_t number = 6000; number < 6030; ++number) {
+    harness.PutRecords(number, number + 1);
+    ASSERT_TRUE(harness.CreateAndCommitCheckpoint().ok());
+    harness.world().RunFor(std::chrono::seconds(3));
+  }
+  EXPECT_LT(harness.store().GetDiskBytes(), 800'000);
+}
+
 TEST(RecordStoreTest, LittleGarbageIsMeasuredOnceAndRemovedOnlyUnderDiskPressure) {
   StoreHarness harness;
   harness.store().AddBoundary(MakeNumberedKey(3000));
