@@ -106,6 +106,8 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [scan-latency](scan-latency.md): One round trip for a small scan, and server CPU time per record.
 - [scan-timeline](scan-timeline.md): The steps and wake-ups of one scan.
 - [scan-breakdown](scan-breakdown.md): Reporting a scan's latency by phase.
+- [vector-decoder](vector-decoder.md): The client's cost of a large scan: AVX2, prefetching and recycled buffers.
+- [small-replies](small-replies.md): The bytes of a small scan.
 - [large-scans](large-scans.md): The slowest scans of 50,000 records.
 - [slow-machines](slow-machines.md): Why hedges did not hide one slow machine; the log exchange, its model and two stale reads.
 - [scan-variants](scan-variants.md): Codecs and transfer strategies on separate machines.
@@ -264,6 +266,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [erase-range-loops-at-relay](bug-erase-range-loops-at-relay.md): `EraseRange` spends its timeout if its bucket moves while the client uses a relay.
 - [erase-range-skips-confirmation](bug-erase-range-skips-confirmation.md): `erase-range` did not ask on a terminal if its output was logged.
 - [erase-routes-outside-bounds](bug-erase-routes-outside-bounds.md): `erase-range` failed if a listed route lay outside `--from` and `--to` (fixed).
+- [erased-large-values-keep-disk](bug-erased-large-values-keep-disk.md): Erasing a few large values freed no disk space.
 - [erased-records-keep-expiry-suspended](bug-erased-records-keep-expiry-suspended.md): Expiry stayed suspended after the older records were erased.
 - [expired-authority-issues](bug-expired-authority-issues.md): `cert issue` succeeded with an expired authority.
 - [expired-client-keeps-writing](bug-expired-client-keeps-writing.md): An expired certificate kept its rights on open connections.

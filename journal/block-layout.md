@@ -162,6 +162,8 @@ cold output a seventh, and expanding symbols a tenth. Only vector code per CPU m
 xxHash's `xxh_x86dispatch.h` should have saved 3%. It gained nothing, and the unchanged encoder's best time rose from 145 to
 178 ns. Dirty upper halves of vector registers would explain that; it was not confirmed.
 
+The vector code came [later](vector-decoder.md).
+
 ## Safety
 
 A wrong encoding would be written identically on all three replicas. So the encoder has a round-trip
