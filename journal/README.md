@@ -80,6 +80,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [spread-policy](spread-policy.md): When to spread and gather a tail, and the relays that this needed.
 - [relays-or-more-groups](relays-or-more-groups.md): Whether hash slots make relays unnecessary.
 - [placement-one-balancer](placement-one-balancer.md): One decision for transfers, moves, spreads and gathers.
+- [placement-at-rest](placement-at-rest.md): Moving load and leaderships only off congested nodes, and election timeouts under stalls.
 - [placement-under-saturation](placement-under-saturation.md): Busy targets, slow spreads, and the remedies tried.
 
 ## Writes and overload
@@ -328,6 +329,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k29-weakened-tests](bug-k29-weakened-tests.md): Two tests had lost their strict case.
 - [k3-empty-volumes-lose-writes](bug-k3-empty-volumes-lose-writes.md): Nodes that booted without their volumes took over, and the returning volumes lost writes.
 - [k30-library-soname](bug-k30-library-soname.md): A program built for an earlier librpstore loaded a later one and crashed.
+- [zone-outage-blocks-spread](bug-zone-outage-blocks-spread.md): No range moved or spread while one of three zones was down.
 - [k31-late-relief](bug-k31-late-relief.md): Placement moved one more range although the load only alternated between two spread routes.
 - [k31-old-checkpoint-probe](bug-k31-old-checkpoint-probe.md): The audit's `old-checkpoint` scenario sometimes missed its probe.
 - [k31-unconfirmed-relay](bug-k31-unconfirmed-relay.md): A leader assigned a stopped node as a relay although others had answered.

@@ -90,3 +90,8 @@ made almost none, because its suspensions ended below the election timeout, did 
 | **Slowdown 1.9** | 55% | 418 | 92 | 51 | 35 / 42 / 94 / 119 |
 
 The model's clients never stall, which may explain its shorter tail.
+
+**The periods of half the speed were a wrong guess.** A later run recorded each server's steal time. It exceeded 20% in 8 to 11% of the samples and 40% in 3%, in
+episodes of 10 to 60 s, and a real-time sleeper was never over 59 ms late. The model now has 0.004 episodes a second, of 20 s on average, that steal 20 to 60% in slices
+of 1 to 20 ms, and a slowdown of 1.5. Seeds 1 to 3 then give a median of 54% busy, and scale to 234 to 357 handoffs, 0 to 224 transfers and 10 to 51 elections. That run had only
+2 elections in 80 s, so the long suspensions describe the worse hosts of the first two runs, where stalls were not recorded.

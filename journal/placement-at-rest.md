@@ -1,0 +1,59 @@
+# Placement at rest
+
+## Problem
+
+Without a fault, 100 one-core servers made 393 handoffs, 262 leadership transfers and 41 elections in 110 s, and 5 to 7% of the scans were forwarded. In a later run, 232 of
+233 handoffs were load transfers. With 5,000 writers of any route, each move costs thousands of forwards. There were three causes.
+
+- Any node above the mean load gave ranges away, even on a cluster that was 11% busy.
+- So did any node over 70% busy. That follows the host: 3% of the servers lose over 40% of their core at any time, for 10 to 60 s.
+- Winning a leadership opened a minute in which leaderships could move, so each transfer allowed the next. 181 of 303 changes returned to the previous leader.
+
+## Design
+
+`DelayTracker` separates congestion, a queue that lasts, from stalls. The remedy then depends on the cause, and a dearer one waits longer.
+
+| Evidence | Remedy | After |
+|---|---|---|
+| Congested, with a load far above the mean | Ranges move | 0.3 s |
+| Congested, with a load above the mean | Ranges move | 3 s |
+| Congested at any load | Leaderships leave, and stay away for two minutes | 5 s |
+| Congested, and busier than the others at an ordinary load | Ranges move | 60 s, which outlasts most steal episodes |
+| A stall of over 200 ms | The node is given no leadership for minutes | |
+| Stalls of over 100 ms on a tenth of the nodes | The election timeout grows by up to 400 ms | |
+
+The transfer period is gone, and so are transfers between nodes whose leader counts differ by one. Spreads keep their rule, since a hot tail on a busy node is its own cause.
+
+The threshold for a queue is only 2 ms. Servers in a steal episode paced a fifth of their writes, yet their mean queue delay was 4 to 6 ms, against 0.9 for all: most waiting precedes the
+kernel's timestamp. The lateness of the sampling timer shows stolen time directly, so it counts too.
+
+The election timeout adapts because a stall and a failure look alike until the stall ends. A fixed longer timeout would slow every failover, also on quiet machines. A crash still resets connections and elects at once.
+
+## Results
+
+The [fleet model](fleet-model.md#contended-hosts)'s `contended-small`: 24 servers for 45 s, seeds 1 to 3. Its file is so small that rotations are several times as frequent as on the real servers.
+
+| | Before | After |
+|---|---|---|
+| Load transfers | 23; 34; 31 | 12; 7; 10 |
+| Rotations and rebalances | 0; 1; 1 | 10; 12; 15 |
+| Leader changes, including transfers | 11; 1; 27 | 3; 3; 1 |
+| Scans with a forward, % | 0.6; 0.7; 0.5 | 0.4; 0.3; 0.2 |
+| Insert p50, ms | 25; 27; 27 | 31; 32; 32 |
+| p99 of scans of 10,001 to 40,000 records, ms | 48; 71; 49 | 80; 68; 83 |
+
+Twenty processes that grew to 280 MiB at 20,000 inserts/s (`bench/placement.py`, one run each, side by side) ended with a data max/mean of 1.22 before and 1.18 after. They moved 0.10 and 0.14 bytes per byte.
+
+## What failed
+
+**Waiting a second for congestion.** The first version needed 60% of the samples of about a second. In `busiest-route-small`, the busiest leader then had a queue of a second before its first move, and
+each step of that handoff waited in it. Six queued samples in a row now suffice.
+
+| Onset | Failed inserts, seeds 1 to 3 |
+|---|---|
+| 0.6.0's rules | 1,973; 0; 0 |
+| About a second | 4,319; 0; 35,407 |
+| 0.6.0's rules, on the later build | 0; 1,553; 0 |
+| **0.3 s**, on that build | 0; 7,094; 0 |
+
+The remaining failures of both rules have another cause: a slow machine saturates below the rate at which a tail counts as hot, so its spread comes seconds late.
