@@ -47,6 +47,7 @@ class ControlPlaneBenchmark:
     def __init__(self, cluster: Cluster, options: argparse.Namespace) -> None:
         self._cluster = cluster
         self._options = options
+        self._retention_days = itertools.count(3650, -1)
         self._load = cluster.start_bench("--preload", 2000 * options.nodes, "--insert-rate", 500,
                                          "--scan-rate", 5, "--duration", "0s")
         self._load.wait_for_report()
@@ -86,16 +87,22 @@ class ControlPlaneBenchmark:
         return f"{format_durations(durations)}; {false_alarm_count} reported an unavailable range"
 
     def _measure_retention(self) -> str:
+        with self._run_load():
+            quiet_result = self._set_retention()
+        with self._run_load(), self._stall_nodes():
+            return f"without stalls {quiet_result}; with stalls {self._set_retention()}"
+
+    def _set_retention(self) -> str:
         durations = []
         exit_statuses = []
-        with self._run_load(), self._stall_nodes():
-            for index in range(max(1, self._options.calls // 5)):
-                start_time = time.monotonic()
-                exit_statuses.append(self._cluster.run_command(
-                    "config", "set", "retention", f"{3650 - index}d", check=False).returncode)
-                durations.append(time.monotonic() - start_time)
-                time.sleep(max(0, 5 - durations[-1]))
-        return f"{format_durations(durations)}; exit statuses {exit_statuses}"
+        for _ in range(max(1, self._options.calls // 5)):
+            start_time = time.monotonic()
+            exit_statuses.append(self._cluster.run_command(
+                "config", "set", "retention", f"{next(self._retention_days)}d",
+                check=False).returncode)
+            durations.append(time.monotonic() - start_time)
+            time.sleep(max(0, 5 - durations[-1]))
+        return f"{format_durations(durations)}, exit statuses {exit_statuses}"
 
     def _confirm_disks(self, lost_nodes: Sequence[Node], rebooted_nodes: Sequence[Node]) -> str:
         group_count = self._cut_power(lost_nodes, rebooted_nodes)

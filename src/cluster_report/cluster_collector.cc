@@ -71,6 +71,17 @@ void ReplaceReplicas(const wire::NodeReportRequest& request, const wire::NodeRep
   report.mutable_closed_replicas()->MergeFrom(update.closed_replicas());
 }
 
+// A retry for groups ends once their leaders have answered, even if one of their voters stalls.
+ReportObserver AwaitLeaders(RetrySelection selection) {
+  if (!selection.nodes.empty()) return nullptr;
+  return [groups = std::move(selection.groups)](const wire::NodeReport& report) mutable {
+    for (const wire::ReplicaReport& replica : report.replicas()) {
+      if (HasQuorum(replica)) groups.erase(GroupId{replica.route().group()});
+    }
+    return groups.empty();
+  };
+}
+
 // Owned by its pending round or timer.
 class ClusterCollector : public std::enable_shared_from_this<ClusterCollector> {
  public:
@@ -78,12 +89,12 @@ class ClusterCollector : public std::enable_shared_from_this<ClusterCollector> {
                    Callback<ClusterReportPointer> done)
       : context_(context), options_(std::move(options)), done_(std::move(done)) {}
 
-  void StartRound(NodeRequests requests, Duration timeout) {
+  void StartRound(NodeRequests requests, Duration timeout, ReportObserver observer = nullptr) {
     requests_ = std::move(requests);
     CollectReports(
         context_, requests_,
         [self = shared_from_this()](NodeReports replies) { self->FinishRound(std::move(replies)); },
-        timeout);
+        timeout, std::move(observer));
   }
 
  private:
@@ -101,20 +112,22 @@ class ClusterCollector : public std::enable_shared_from_this<ClusterCollector> {
         ClassifyCluster(snapshot, options_.request, std::move(reports_), options_.former_leaders);
     const Duration timeout =
         std::min(retry_timeout_, retry_deadline_ - context_.runtime.Now() - retry_delay_);
-    NodeRequests retries = timeout >= kFirstRetryDelay ? ListRetries(cluster) : NodeRequests();
+    const RetrySelection selection =
+        timeout >= kFirstRetryDelay ? options_.retries.select(cluster) : RetrySelection();
+    NodeRequests retries = ListRetries(cluster, selection);
     if (retries.empty()) return done_(std::make_shared<const ClusterReport>(std::move(cluster)));
     reports_ = std::move(cluster.reports);
     context_.runtime.HitProbe("admin.partial_report_requested");
     *options_.retries.timer = context_.runtime.Schedule(
-        retry_delay_, [self = shared_from_this(), retries = std::move(retries), timeout]() mutable {
-          self->StartRound(std::move(retries), timeout);
+        retry_delay_,
+        [self = shared_from_this(), retries = std::move(retries), timeout, selection]() mutable {
+          self->StartRound(std::move(retries), timeout, AwaitLeaders(selection));
         });
     retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
     retry_timeout_ = std::min(2 * retry_timeout_, kReportTimeout);
   }
 
-  NodeRequests ListRetries(const ClusterReport& cluster) const {
-    const RetrySelection selection = options_.retries.select(cluster);
+  NodeRequests ListRetries(const ClusterReport& cluster, const RetrySelection& selection) const {
     NodeRequests requests;
     for (const NodeId node : selection.nodes) requests[node] = options_.request;
     for (const GroupId id : selection.groups) {

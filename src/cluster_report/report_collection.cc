@@ -24,9 +24,12 @@ Lane SelectLane(const wire::NodeReportRequest& request) {
 // Owned by its pending calls.
 class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
  public:
-  ReportCollection(const NodeContext& context, Duration timeout,
+  ReportCollection(const NodeContext& context, Duration timeout, ReportObserver observer,
                    Callback<std::map<NodeId, wire::NodeReport>> done)
-      : context_(context), timeout_(timeout), done_(std::move(done)) {}
+      : context_(context),
+        timeout_(timeout),
+        observer_(std::move(observer)),
+        done_(std::move(done)) {}
 
   void SendRequests(const std::map<NodeId, wire::NodeReportRequest>& requests) {
     for (const auto& [id, request] : requests) {
@@ -78,7 +81,12 @@ class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
     const auto pending = pending_.find(subject);
     if (pending == pending_.end()) return;
     if (wire::NodeReport report; reply && reply->ParseBody(report)) {
+      const bool is_last = observer_ && observer_(report);
       reports_[subject] = std::move(report);
+      if (is_last) {
+        pending_.clear();
+        return FinishIfComplete();
+      }
     } else if (--pending->second.call_count > 0) {
       return;
     }
@@ -130,6 +138,7 @@ class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
 
   const NodeContext& context_;
   const Duration timeout_;
+  const ReportObserver observer_;
   Callback<std::map<NodeId, wire::NodeReport>> done_;
   const TimePoint deadline_ = context_.runtime.Now() + timeout_;
   std::map<NodeId, PendingReport> pending_;
@@ -145,8 +154,10 @@ class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
 
 void CollectReports(const NodeContext& context,
                     const std::map<NodeId, wire::NodeReportRequest>& requests,
-                    Callback<std::map<NodeId, wire::NodeReport>> done, Duration timeout) {
-  std::make_shared<ReportCollection>(context, timeout, std::move(done))->SendRequests(requests);
+                    Callback<std::map<NodeId, wire::NodeReport>> done, Duration timeout,
+                    ReportObserver observer) {
+  std::make_shared<ReportCollection>(context, timeout, std::move(observer), std::move(done))
+      ->SendRequests(requests);
 }
 
 void RelayReportRequest(const NodeContext& context, wire::NodeReportRequest request,

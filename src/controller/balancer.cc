@@ -91,6 +91,11 @@ void Balancer::ExecuteActions(placement::Actions actions) {
 }
 
 void Balancer::StartTransfer(const placement::LeaderTransfer& transfer) {
+  // A new leader would start the confirmation of withheld ranges over.
+  const BucketGroup* group = context_.FindLedGroup(transfer.group);
+  if (transfer.reason == placement::TransferReason::kLeaderCount && group != nullptr &&
+      group->NeedsConfirmation())
+    return;
   unanswered_ping_times_[transfer.target] = context_.runtime.Now();
   context_.CallForStatus(
       context_.membership.nodes().at(transfer.target).peer, MessageType::kPing, wire::EmptyBody(),

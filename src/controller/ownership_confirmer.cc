@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -21,6 +22,8 @@ constexpr std::size_t kMaxPendingRequests = 32;
 // Together they outlast an election.
 constexpr std::size_t kMaxRetriesPerGroup = 12;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
+// A leader that stalls for longer has a successor. The timeout grows by this with each retry.
+constexpr Duration kFirstClaimsTimeout = std::chrono::seconds(1);
 
 void AddRegions(const std::vector<KeyRegion>& regions,
                 google::protobuf::RepeatedPtrField<wire::Range>& messages) {
@@ -96,19 +99,23 @@ class OwnershipConfirmer::Attempt {
     }
     request_.set_group(ToInteger(other));
     request_.set_handoff_cursor(pending.handoff_cursor);
+    Duration timeout = ControllerContext::kCallTimeout;
+    if (MayRetry())
+      timeout = std::min<Duration>(timeout, kFirstClaimsTimeout * (pending.retry_count + 1));
     context_.transport.Call(
-        node->second.peer, MessageType::kListClaims, request_, {}, ControllerContext::kCallTimeout,
+        node->second.peer, MessageType::kListClaims, request_, {}, timeout,
         guard_.Wrap([this, other, leader = node->second.peer](const Result<Incoming>& incoming) {
           incoming ? HandleClaims(other, leader, *incoming)
                    : ScheduleRetry(other, incoming.error());
         }));
   }
 
+  // Compatibility with 0.6.0: its followers answer too, and do not invalidate a planned repair.
+  bool MayRetry() const { return context_.membership.version_gate().IsFinalized(); }
+
   void ScheduleRetry(GroupId other, const Status& error) {
     PendingGroup& pending = pending_groups_.at(other);
-    // Compatibility with 0.6.0: its followers answer too, and do not invalidate a planned repair.
-    const bool may_ask_followers = context_.membership.version_gate().IsFinalized();
-    if (!may_ask_followers || ++pending.retry_count > kMaxRetriesPerGroup ||
+    if (!MayRetry() || ++pending.retry_count > kMaxRetriesPerGroup ||
         FindGroupInSameTerm() == nullptr) {
       return Finish(error.AddContext("group " + FormatHexId(other)));
     }
