@@ -34,7 +34,7 @@ class RelaySelectorTest : public testing::Test {
   void RunTraffic(Duration duration, Duration latency = kLatency,
                   StatusCode code = StatusCode::kOk) {
     for (; duration > Duration{}; duration -= milliseconds(1)) {
-      for (int index = 0; index < kHotRequestsPerMillisecond; ++index) {
+      for (int index = 0; index < requests_per_millisecond_; ++index) {
         SendRequest(clients_[next_client_++ % clients_.size()], latency, code);
       }
       cluster_.world().RunFor(milliseconds(1));
@@ -62,6 +62,7 @@ class RelaySelectorTest : public testing::Test {
   RelaySelector selector_{cluster_.node(0)->context(),
                           [](GroupId /*group*/) { return std::vector<const Peer*>(); }};
   std::vector<ClientState> clients_ = std::vector<ClientState>(1000);
+  int requests_per_millisecond_ = kHotRequestsPerMillisecond;
   std::size_t next_client_ = 0;
   NodeId failed_relay_{};
 };
@@ -83,6 +84,30 @@ TEST_F(RelaySelectorTest, RelaysStayWhileRequestsAreRefusedAtOnce) {
   RunTraffic(seconds(1));
   RunTraffic(seconds(5), /*latency=*/{}, StatusCode::kOverloaded);
   EXPECT_GE(CountClientsByRelay().size(), kMinRelayCount);
+}
+
+TEST_F(RelaySelectorTest, QuietGroupOfASaturatedNodeLosesItsRelays) {
+  RunTraffic(seconds(1));
+  for (ClientState& client : clients_) {
+    SendRequest(client, kLatency, StatusCode::kOverloaded);
+    cluster_.world().RunFor(milliseconds(4));
+  }
+  EXPECT_FALSE(selector_.HasRelays(kGroup));
+}
+
+TEST_F(RelaySelectorTest, RelayCountFollowsTheRate) {
+  requests_per_millisecond_ = 1;
+  RunTraffic(seconds(4));
+  // A client that has no relay, or loses it, is assigned one.
+  for (ClientState& client : clients_) client.relay = {};
+  RunTraffic(seconds(1));
+  EXPECT_LE(CountClientsByRelay().size(), 8);
+  EXPECT_GE(CountClientsByRelay().size(), 7);  // The leader is among the candidates.
+  requests_per_millisecond_ = kHotRequestsPerMillisecond;
+  RunTraffic(seconds(1));
+  const auto counts = CountClientsByRelay();
+  EXPECT_EQ(counts.size(), cluster_.node_count() - 1);
+  for (const auto& [relay, count] : counts) EXPECT_LT(count, 2 * clients_.size() / counts.size());
 }
 
 TEST_F(RelaySelectorTest, RelaysGetEqualShares) {

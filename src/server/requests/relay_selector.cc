@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
+#include <bit>
 #include <cmath>
 #include <span>
 
@@ -24,6 +25,11 @@ constexpr Duration kReleaseDelay = std::chrono::seconds(2);
 constexpr Duration kBatchIntervalPerRelay = std::chrono::microseconds(1500);
 constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(48);
 constexpr std::size_t kBatchBytesOfAllRelays = std::size_t{384} << 10;
+// A relay combines only what arrives within a batch interval, so a group that is barely hot gets
+// few relays, which may then wait longer.
+constexpr double kRequestsPerSecondPerRelay = 250;
+constexpr std::size_t kMinRelayLimit = 8;
+constexpr std::size_t kMaxRelayLimit = 64;
 // A relay that is this busy loses the client of one in kRequestsPerMove requests to a delegate that
 // is less busy by the margin.
 constexpr std::uint32_t kBusyRelayPercent = 65;
@@ -53,8 +59,11 @@ void RelaySelector::RecordRequest(GroupId group, std::uint64_t client_id, Reques
   ++traffic.request_count;
   if (origin.relay != NodeId{}) ++traffic.relayed_count;
   traffic.total_latency += latency;
-  if (reply.retry_after_ms() > 0 ||
-      absl::c_linear_search(reply.codes(), ToInteger(StatusCode::kOverloaded))) {
+  // A saturated node paces all of its groups. Relays would add to the load of a quiet one, whose
+  // writes they cannot combine.
+  if (traffic.requests_per_second >= kMinRequestsPerSecond &&
+      (reply.retry_after_ms() > 0 ||
+       absl::c_linear_search(reply.codes(), ToInteger(StatusCode::kOverloaded)))) {
     traffic.release_time = now + kReleaseDelay;
   }
   // Pacing saves packets, which here are the relay's. The size of its batches protects the group,
@@ -78,7 +87,12 @@ void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t clie
   const std::size_t sender_count =
       is_relayed ? last_batch_times_.size() : context_.membership.nodes().size();
   const bool may_share = sender_count <= 2 * relays.size();
-  if (is_relayed && (may_share || placement::FindMember(relays, origin.relay) != nullptr)) {
+  // The lowest bit of a client id is constant.
+  const std::uint64_t client_hash = client_id >> 1;
+  const bool is_rebalanced = context_.runtime.Now() < traffic.rebalance_end_time &&
+                             client_hash % relays.size() >= traffic.first_new_index;
+  if (is_relayed && !is_rebalanced &&
+      (may_share || placement::FindMember(relays, origin.relay) != nullptr)) {
     reply.set_keeps_relay(true);
     if (const Peer* target = SelectLessBusyRelay(relays, origin))
       ToWire(*target, *reply.add_relays());
@@ -90,8 +104,7 @@ void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t clie
   if (origin.is_closed_loop) {
     count = std::min(count, 1 + static_cast<std::size_t>(std::sqrt(traffic.pending_count)));
   }
-  // The lowest bit of a client id is constant.
-  const Peer* relay = &relays[(client_id >> 1) % count];
+  const Peer* relay = &relays[client_hash % count];
   const NodeId self = context_.membership.self().peer.id;
   if (relay->id == self) return;
   if (!contacts_.contains(relay->id)) {
@@ -134,8 +147,10 @@ bool RelaySelector::HasRelays(GroupId group) const {
 }
 
 Duration RelaySelector::GetBatchInterval() const {
-  return std::min<Duration>(static_cast<int>(last_batch_times_.size()) * kBatchIntervalPerRelay,
-                            kMaxBatchInterval);
+  const int factor = has_limited_relays_ ? 2 : 1;
+  return std::min<Duration>(
+      static_cast<int>(last_batch_times_.size()) * factor * kBatchIntervalPerRelay,
+      kMaxBatchInterval);
 }
 
 std::size_t RelaySelector::GetMaxBatchBytes() const {
@@ -170,23 +185,52 @@ void RelaySelector::FinishWindow(TimePoint now) {
     min_rate_ =
         std::max(min_rate_, kMinRatioToMeanNode * ComputeMeanLedWriteRate(context_.membership));
   }
+  bool has_limited_relays = false;
+  bool has_all_relays = false;
   for (auto& [group, traffic] : groups_) {
     const bool had_relays = !traffic.relays.empty();
     const bool needs_relays = NeedsRelays(group, traffic, elapsed);
     if (needs_relays) traffic.release_time = now + kReleaseDelay;
+    traffic.requests_per_second =
+        static_cast<double>(traffic.request_count) / Seconds(elapsed).count();
     traffic.relays.clear();
     if (needs_relays || (had_relays && now < traffic.release_time))
-      traffic.relays = ListRelays(group);
+      (UpdateRelays(group, traffic, now) ? has_limited_relays : has_all_relays) = true;
     for (const Peer& relay : traffic.relays) PingIfUnconfirmed(relay);
     if (had_relays == traffic.relays.empty()) {
       spdlog::info("group {:016x} has {:.0f} write requests/s and uses {} relays", ToInteger(group),
-                   static_cast<double>(traffic.request_count) / Seconds(elapsed).count(),
-                   traffic.relays.size());
+                   traffic.requests_per_second, traffic.relays.size());
     }
     traffic.pending_count = std::exchange(traffic.total_latency, {}) / Seconds(elapsed);
     traffic.request_count = traffic.relayed_count = 0;
     traffic.window_count = std::min<int>(traffic.window_count + 1, kReleaseDelay / kWindow);
   }
+  has_limited_relays_ = has_limited_relays && !has_all_relays;
+}
+
+bool RelaySelector::UpdateRelays(GroupId group, GroupTraffic& traffic, TimePoint now) const {
+  UpdateRelayLimit(traffic, now);
+  traffic.relays = ListRelays(group);
+  if (traffic.relays.size() < 2 * traffic.relay_limit) return false;
+  traffic.relays.resize(traffic.relay_limit);
+  return true;
+}
+
+// A leader without relays may have been saturated, and then underestimates the rate.
+void RelaySelector::UpdateRelayLimit(GroupTraffic& traffic, TimePoint now) {
+  const auto needed_count =
+      static_cast<std::size_t>(traffic.requests_per_second / kRequestsPerSecondPerRelay);
+  const bool is_new = now >= traffic.shrink_time + kReleaseDelay;
+  const std::size_t limit =
+      is_new ? kMaxRelayLimit
+             : std::clamp(std::bit_ceil(needed_count), kMinRelayLimit, kMaxRelayLimit);
+  if (limit < traffic.relay_limit && now < traffic.shrink_time) return;
+  if (limit > traffic.relay_limit && !is_new) {
+    traffic.first_new_index = traffic.relay_limit;
+    traffic.rebalance_end_time = now + kReleaseDelay;
+  }
+  traffic.relay_limit = limit;
+  traffic.shrink_time = now + kReleaseDelay;
 }
 
 // In a small cluster the members relay too, and the leader takes an equal share of the clients.

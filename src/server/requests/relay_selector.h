@@ -48,9 +48,15 @@ class RelaySelector {
     std::size_t relayed_count = 0;
     Duration total_latency{};
     int window_count = 0;
-    double pending_count = 0;  // The mean of the last window.
-    std::vector<Peer> relays;  // Empty unless the group needs them.
-    TimePoint release_time;    // The relays stay until then.
+    double pending_count = 0;        // The mean of the last window.
+    double requests_per_second = 0;  // Likewise.
+    std::vector<Peer> relays;        // Empty unless the group needs them.
+    TimePoint release_time;          // The relays stay until then.
+    std::size_t relay_limit = 0;
+    TimePoint shrink_time;  // The limit does not fall before then.
+    // After the limit has risen, clients move to the relays from this index on.
+    std::size_t first_new_index = 0;
+    TimePoint rebalance_end_time;
   };
 
   void AssignRelays(const GroupTraffic& traffic, std::uint64_t client_id, RequestOrigin origin,
@@ -58,12 +64,16 @@ class RelaySelector {
   const Peer* SelectLessBusyRelay(const std::vector<Peer>& relays, RequestOrigin origin) const;
   bool NeedsRelays(GroupId group, const GroupTraffic& traffic, Duration window) const;
   void FinishWindow(TimePoint now);
+  // Returns whether the group uses fewer relays than it could.
+  bool UpdateRelays(GroupId group, GroupTraffic& traffic, TimePoint now) const;
+  static void UpdateRelayLimit(GroupTraffic& traffic, TimePoint now);
   std::vector<Peer> ListRelays(GroupId group) const;
   void PingIfUnconfirmed(const Peer& relay);
 
   const NodeContext& context_;
   DelegateLister list_delegates_;
   TimePoint window_start_;
+  bool has_limited_relays_ = false;         // Of every group that has relays.
   double min_rate_;                         // In requests per second, as of the last window.
   std::map<GroupId, GroupTraffic> groups_;  // Those with a request in this or the last window.
   // Both hold recent times only. A contact is a batch or the answer to a ping.
