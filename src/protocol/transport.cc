@@ -150,6 +150,13 @@ class PooledTransport final : public Transport {
     return runtime_.network().UsesTls() && !GetHandshakeTime(peer);
   }
 
+  void CancelHandshake(const Peer& peer) override {
+    Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
+    if (channel == nullptr || !channel->connection || channel->received_hello) return;
+    FailChannel(*channel, {StatusCode::kOutcomeUnknown, "the connection is no longer needed"},
+                CloseCause::kIdle);
+  }
+
   bool IsSendingBacklog(const Peer& peer) const override {
     const Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
     return channel != nullptr && channel->connection && channel->connection->IsSendingBacklog();

@@ -128,6 +128,9 @@ class Transport {
   virtual std::optional<TimePoint> GetHandshakeTime(const Peer& peer) const = 0;
   // Returns whether a call to `peer` would wait for a TLS handshake, which a busy node postpones.
   virtual bool NeedsTlsHandshake(const Peer& peer) const = 0;
+  // Closes the control connection to `peer` if nothing has arrived on it, which spares a busy node
+  // the handshake. Its calls end with kOutcomeUnknown.
+  virtual void CancelHandshake(const Peer& peer) = 0;
   // See the methods of Connection and Channel. These apply to the control connection to `peer`.
   virtual bool IsSendingBacklog(const Peer& peer) const = 0;
   virtual bool IsReceivingFrame(const Peer& peer) const = 0;

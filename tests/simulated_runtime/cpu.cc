@@ -11,7 +11,7 @@ Duration SimulatedCpu::ComputeFrameCost(std::size_t size_bytes, bool starts_pack
 }
 
 void SimulatedCpu::ChargeTime(Duration cost) {
-  if (busy_until_ < events_.Now()) cost += costs_.per_wake_up;
+  if (busy_until_ < events_.Now() && background_queue_.empty()) cost += costs_.per_wake_up;
   busy_until_ = std::max(busy_until_, events_.Now()) + cost;
   busy_time_ += cost;
 }
@@ -33,9 +33,10 @@ void SimulatedCpu::StartNextWork() {
   });
 }
 
-void SimulatedCpu::EnqueueBackgroundWork(Duration cost, Task done) {
+void SimulatedCpu::EnqueueBackgroundWork(Duration cost, Task done,
+                                         std::function<bool()> is_cancelled) {
   if (cost == Duration{}) return done();
-  background_queue_.push_back({cost, std::move(done)});
+  background_queue_.push_back({cost, std::move(done), std::move(is_cancelled)});
   if (background_queue_.size() == 1) StartBackgroundSlice();
 }
 
@@ -46,10 +47,11 @@ void SimulatedCpu::StartBackgroundSlice() {
   };
   events_.ScheduleAt(events_.Now() + kSlice, [=, this, start_work = measure_elapsed_work()] {
     const Duration idle_time = std::max(kSlice - (measure_elapsed_work() - start_work), Duration{});
-    Duration budget = std::max(idle_time, kSlice / 4);
+    Duration budget = std::max(idle_time, kSlice * 2 / 5);
     if (busy_until_ > events_.Now()) busy_until_ += budget - idle_time;
     for (; !background_queue_.empty(); background_queue_.pop_front()) {
       Work& work = background_queue_.front();
+      if (work.is_cancelled()) continue;
       if (work.cost > budget) {
         work.cost -= budget;
         return StartBackgroundSlice();

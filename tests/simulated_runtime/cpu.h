@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <functional>
 
 #include "simulated_runtime/event_queue.h"
 
@@ -37,9 +38,10 @@ class SimulatedCpu {
   // Runs `done` after all queued work and then `cost`; inline if there is neither.
   void EnqueueWork(Duration cost, Task done);
 
-  // Runs `done` after `cost` of the idle time, or of a quarter of the core if that is more, as for
-  // a thread at nice 5. It does not count in busy_time(). Inline if `cost` is zero.
-  void EnqueueBackgroundWork(Duration cost, Task done);
+  // Runs `done` after `cost` of the idle time, or of two fifths of the core if that is more, as for
+  // a thread at nice 1. It does not count in busy_time(). Inline if `cost` is zero. Work that
+  // `is_cancelled` by its turn is skipped.
+  void EnqueueBackgroundWork(Duration cost, Task done, std::function<bool()> is_cancelled);
 
   Duration busy_time() const { return busy_time_; }
   // The total cost of the queued work.
@@ -49,6 +51,7 @@ class SimulatedCpu {
   struct Work {
     Duration cost;
     Task done;
+    std::function<bool()> is_cancelled;  // Only for background work.
   };
 
   void StartNextWork();

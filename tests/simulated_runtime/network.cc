@@ -240,12 +240,15 @@ void SimulatedNetwork::Establish(const SocketPointer& socket,
   });
   socket->awaits_handshake = true;
   SimulatedCpu& cpu = listener->process->machine().cpu();
-  cpu.EnqueueBackgroundWork(cpu.costs().per_handshake, [this, socket] {
-    socket->awaits_handshake = false;
-    for (const Slice& frame : std::exchange(socket->frames_before_connect, {})) {
-      SendFrame(socket, frame);
-    }
-  });
+  cpu.EnqueueBackgroundWork(
+      cpu.costs().per_handshake,
+      [this, socket] {
+        socket->awaits_handshake = false;
+        for (const Slice& frame : std::exchange(socket->frames_before_connect, {})) {
+          SendFrame(socket, frame);
+        }
+      },
+      [socket] { return socket->closed; });
 }
 
 FrameFault SimulatedNetwork::DrawFault(SimulatedMachine& from, SimulatedMachine& to,

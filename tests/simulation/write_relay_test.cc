@@ -124,20 +124,6 @@ TEST_F(WriteRelayTest, TlsClientRelaysWritesUntilItHasConnectedToEachLeader) {
   EXPECT_EQ(CountProbes("client.connection_postponed"), postponed_count);
 }
 
-TEST_F(WriteRelayTest, NoWriteWaitsForTheSlowHandshakeOfALeader) {
-  ASSERT_NO_FATAL_FAILURE(FillLargeCluster());
-  cluster_->world().network().SetConditions({.extra_connect_delay = seconds(1), .uses_tls = true});
-  RouteLoad load(*cluster_, 300, /*route_count=*/500);
-  cluster_->world().RunFor(seconds(8));
-  const std::uint64_t postponed_count = CountProbes("client.connection_postponed");
-  for (int route = 0; route < 500; ++route) {
-    const TimePoint start_time = cluster_->world().Now();
-    ASSERT_TRUE(load.client().Insert(fmt::format("R{}/9a", route), "value").ok());
-    ASSERT_LT(cluster_->world().Now() - start_time, std::chrono::milliseconds(250));
-  }
-  EXPECT_GT(CountProbes("client.connection_postponed"), postponed_count);
-}
-
 TEST_F(WriteRelayTest, RelayingEndsWithTheLoad) {
   ASSERT_NO_FATAL_FAILURE(StartHotLoad());
   ExpectEveryInsertStored();

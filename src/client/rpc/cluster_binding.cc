@@ -123,8 +123,9 @@ void ClusterBinding::PingNextSeed() {
   if (pinged_count_ == seeds_.size()) return;
   const std::string& address = seeds_[pinged_count_++];
   ++pending_count_;
-  transport_.Call({NodeId{}, address}, MessageType::kPing, wire::RequestHeader(), {},
-                  GetPingTimeout(timeout_),
+  // After a timeout, the next seed's handshake would start at the end of another queue.
+  const Duration timeout = runtime_.network().UsesTls() ? timeout_ : GetPingTimeout(timeout_);
+  transport_.Call({NodeId{}, address}, MessageType::kPing, wire::RequestHeader(), {}, timeout,
                   round_guard_.Wrap([this, address](const Result<Incoming>& reply) {
                     CountReply(address, reply);
                     FinishPendingStep();
@@ -297,6 +298,13 @@ void ClusterBinding::AcceptSingleVote(const Vote& vote) {
   }
 }
 
+// They would delay the first handshakes of other clients.
+void ClusterBinding::CancelLateHandshakes() {
+  const bool is_late = runtime_.Now() >= round_start_time_ + kConfirmationDelay;
+  if (!is_late || !runtime_.network().UsesTls() || is_bound_for_commands_) return;
+  for (const std::string& address : seeds_) transport_.CancelHandshake({NodeId{}, address});
+}
+
 void ClusterBinding::StopRound() {
   round_guard_.CancelAll();
   round_timer_ = nullptr;
@@ -318,6 +326,7 @@ void ClusterBinding::Bind(ClusterId cluster_id) {
   is_bound_ = true;
   AdoptCluster(cluster_id);
   StopRound();
+  CancelLateHandshakes();
   expiry_timer_ = nullptr;
   seeds_ = std::vector<std::string>();
   for (auto& [deadline, waiter] : std::exchange(waiters_, {})) waiter.done(Peer{});

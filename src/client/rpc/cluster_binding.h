@@ -79,6 +79,7 @@ class ClusterBinding {
   void AcceptSingleVote(const Vote& vote);
   // Ends one of the pings and look-ups of `pending_count_`.
   void FinishPendingStep();
+  void CancelLateHandshakes();
   void StopRound();
   void AdoptCluster(ClusterId cluster_id);
   void Bind(ClusterId cluster_id);

@@ -95,7 +95,7 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now,
   if (const Peer* leader = context_.view.FindLeader(group_)) {
     attempt.leader = leader->id;
     if (!is_direct) {
-      shared_.relays.RelayFirstContact(group_, *leader);
+      shared_.relays.RelayFirstContact(group_, *leader, attempt.timeout);
       target = ChooseRelay();
     }
     attempt.is_relayed = target != nullptr;

@@ -55,6 +55,14 @@ void RelayTable::ApplyReply(GroupId group, GroupId owner, const Peer* used_relay
     return HandleCutOffRelay(group, *used_relay);
   if (!reply.relays().empty()) {
     const Peer relay = FromWire(reply.relays(0));
+    // The used relay serves until the new one is connected. A later reply names that one again.
+    if (used_relay != nullptr && owner == group && FindEntry(group) != nullptr &&
+        reply.codes(0) == ToInteger(StatusCode::kOk) &&
+        context_.transport->NeedsTlsHandshake(relay)) {
+      context_.runtime.HitProbe("client.relay_change_postponed");
+      RenewEntry(group);
+      return ConnectToRelay(relay);
+    }
     if (!reply.keeps_relay()) return AssignRelay(owner, relay);
     if (used_relay == nullptr) {
       if (!common_relay_) common_relay_ = relay;
@@ -101,13 +109,14 @@ void RelayTable::InheritSiblingRelay(GroupId owner, const std::string& key) {
   }
 }
 
-void RelayTable::RelayFirstContact(GroupId group, const Peer& leader) {
+void RelayTable::RelayFirstContact(GroupId group, const Peer& leader, Duration timeout) {
   const bool is_large_cluster = context_.view.routes().size() >= kMinGroupsOfLargeCluster;
   const bool is_first_write = is_large_cluster && first_write_count_ < kRelayedFirstWrites;
   if (is_first_write) ++first_write_count_;
   // Without TLS, a connection costs the servers less than one relayed write.
   if (!is_first_write && !context_.transport->NeedsTlsHandshake(leader)) return;
-  if (FindEntry(group) != nullptr) return;
+  if (FindEntry(group) != nullptr || (!is_first_write && TryAdmitConnection(leader, timeout)))
+    return;
   if (is_large_cluster) {
     if (!common_relay_) common_relay_ = context_.view.ChooseContact(GroupId{}, {});
     RenewEntry(group);
@@ -119,7 +128,26 @@ void RelayTable::RelayFirstContact(GroupId group, const Peer& leader) {
   }
   context_.runtime.HitProbe(is_first_write ? "client.first_contact_relayed"
                                            : "client.connection_postponed");
-  if (!is_first_write) connector_.RequestConnection(leader);
+}
+
+// A connection costs the servers only as much as two or three relayed writes, so the write itself
+// opens it, without a pause. A busy node answers a handshake late, which limits their rate.
+bool RelayTable::TryAdmitConnection(const Peer& leader, Duration timeout) {
+  if (leader == connecting_leader_) return true;
+  const TimePoint now = context_.runtime.Now();
+  if (now < connection_deadline_ && context_.transport->NeedsTlsHandshake(connecting_leader_))
+    return false;
+  connecting_leader_ = leader;
+  connection_deadline_ = now + timeout;
+  return true;
+}
+
+void RelayTable::ConnectToRelay(const Peer& relay) {
+  constexpr Duration kPingTimeout = std::chrono::seconds(1);  // The handshake outlasts it.
+  if (std::exchange(is_connecting_to_relay_, true)) return;
+  context_.transport->Call(
+      relay, MessageType::kPing, wire::RequestHeader(), {}, kPingTimeout,
+      guard_.Wrap([this](const Result<Incoming>&) { is_connecting_to_relay_ = false; }));
 }
 
 void RelayTable::ReplaceRelay(const Peer& relay, const Peer& successor) {

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "client/context.h"
-#include "client/rpc/background_connector.h"
 
 namespace rpstore::client {
 
@@ -27,9 +26,9 @@ class RelayTable {
                   const wire::WriteReply& reply);
   // If `owner`, the group of `key`, has no relay, gives it that of a sibling.
   void InheritSiblingRelay(GroupId owner, const std::string& key);
-  // Gives `group` a relay if the next write should not wait for a connection to `leader`. The reply
-  // says whether the group keeps it.
-  void RelayFirstContact(GroupId group, const Peer& leader);
+  // Gives `group` a relay if the next write should not open a connection to `leader`. The reply
+  // says whether the group keeps it. `timeout` is that of the write's attempt.
+  void RelayFirstContact(GroupId group, const Peer& leader, Duration timeout);
   // Both apply to all groups that use `relay`, so that a failed one stalls only one write. Their
   // arguments must not refer to the result of FindRelay.
   void ReplaceRelay(const Peer& relay, const Peer& successor);
@@ -48,12 +47,19 @@ class RelayTable {
   // Adds the entry if it is missing, and postpones its expiry.
   Entry& RenewEntry(GroupId group);
   void HandleCutOffRelay(GroupId group, const Peer& relay);
+  // Returns false if a connection to `leader` would be the second one with a pending handshake.
+  bool TryAdmitConnection(const Peer& leader, Duration timeout);
+  // Does nothing while it connects to another relay.
+  void ConnectToRelay(const Peer& relay);
 
   Context& context_;
   absl::btree_map<GroupId, Entry> entries_;
   std::optional<Peer> common_relay_;
   int first_write_count_ = 0;
-  BackgroundConnector connector_{context_.runtime, *context_.transport};
+  Peer connecting_leader_;
+  TimePoint connection_deadline_;
+  bool is_connecting_to_relay_ = false;
+  CallbackGuard guard_;
 };
 
 }  // namespace rpstore::client

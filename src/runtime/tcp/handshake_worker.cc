@@ -5,8 +5,9 @@
 namespace rpstore {
 namespace {
 
-// A quarter of a contended core, so that a saturated node still accepts other nodes and operators.
-constexpr int kNiceIncrement = 5;
+// Nearly half of a contended core: clients send costlier, relayed writes until they are connected.
+// Any increment keeps the thread out of the load signal.
+constexpr int kNiceIncrement = 1;
 
 }  // namespace
 

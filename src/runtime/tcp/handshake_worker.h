@@ -21,9 +21,9 @@ struct Handshake {
   std::atomic<bool> is_cancelled = false;
 };
 
-// Runs the TLS handshakes of one event loop on a thread of lower priority. A step takes up to
-// milliseconds, and thousands of clients may connect at once. The thread takes all idle CPU time,
-// but only a small share of a core that requests need. See journal/tls-connections.md.
+// Runs the TLS handshakes of one event loop on a thread of their own. A step takes up to
+// milliseconds, and thousands of clients may connect at once, which must not delay the established
+// connections. See journal/tls-connections.md.
 class HandshakeWorker {
  public:
   explicit HandshakeWorker(Runtime& runtime);

@@ -40,4 +40,9 @@ SocketActivity GetSocketActivity(int descriptor) {
           std::chrono::milliseconds(info.tcpi_last_data_sent), info.tcpi_state != TCP_ESTABLISHED};
 }
 
+void DelayAcknowledgments(int descriptor) {
+  const int is_quick = 0;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof(is_quick));
+}
+
 }  // namespace rpstore

@@ -19,4 +19,8 @@ bool HasMovingBacklog(int descriptor);
 // Returns whether a retransmission or a window probe awaits its acknowledgment.
 bool IsRetransmitting(int descriptor);
 
+// A new connection acknowledges each of its first packets at once. This lets the answers carry
+// those acknowledgments. Call it before connecting, or on the listening socket.
+void DelayAcknowledgments(int descriptor);
+
 }  // namespace rpstore

@@ -97,6 +97,7 @@ Status TcpNetwork::Listen(const std::string& address,
                         error.code().message());
     }
     fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+    DelayAcknowledgments(acceptor_.native_handle());
     AcceptNext();
   }
   on_accept_ = std::move(on_accept);

@@ -120,6 +120,7 @@ void TcpStream::ConnectToAddress(NameResolver::Addresses addresses, std::uint16_
   if (!open_error) {
     ConfigureSocket(socket->native_handle());
     OpenReceiveWindow(socket->native_handle());
+    DelayAcknowledgments(socket->native_handle());
   }
   socket->async_connect(endpoint, [self = shared_from_this(), socket, addresses, port,
                                    attempt = ++connect_attempt_count_](error_code error) {

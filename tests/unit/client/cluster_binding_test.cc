@@ -96,6 +96,7 @@ TEST_F(ClusterBindingTest, SlowTlsHandshakesCauseFewFurtherPings) {
   world_.network().SetConditions({.extra_connect_delay = 2s, .uses_tls = true});
   ASSERT_TRUE(BindNewClient().ok());
   EXPECT_LE(transport_->GetStats().messages_sent, 8);
+  EXPECT_EQ(transport_->GetStats().open_connections, 2);
 }
 
 TEST_F(ClusterBindingTest, OneOfTwoSeedsIsAcceptedAfter250Milliseconds) {

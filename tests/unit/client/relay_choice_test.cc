@@ -117,6 +117,22 @@ TEST_F(RelayChoiceTest, LessBusyRelayReplacesTheUsedOneForAllGroups) {
   EXPECT_EQ(GetRelay(kSecondGroup), nodes_[1]);
 }
 
+TEST_F(RelayChoiceTest, WorkingRelayServesDuringTheTlsHandshakeOfItsSuccessor) {
+  world_.network().SetConditions({.uses_tls = true});
+  SimulatedMachine& machine = world_.AddMachine();
+  const Peer successor{NodeId{7}, machine.address()};
+  Transport& server =
+      machine.Own(Transport::Create(machine.StartProcess(), {.self = successor.id}));
+  ASSERT_TRUE(server.Listen(successor.address).ok());
+  OfferRelay(kFirstGroup, nodes_[0], /*allows_common_relay=*/true);
+  for (const Peer& expected : {nodes_[0], successor}) {
+    relays_.ApplyReply(kFirstGroup, kFirstGroup, nodes_.data(),
+                       MakeReply(successor, /*keeps_relay=*/false));
+    EXPECT_EQ(GetRelay(kFirstGroup), expected);
+    world_.RunFor(std::chrono::milliseconds(100));
+  }
+}
+
 TEST_F(RelayChoiceTest, FailingRelaysAreReplacedByEveryContactInTurn) {
   context_.view.SampleContacts(std::span(nodes_).first(5));
   OfferRelay(kFirstGroup, nodes_[50], /*allows_common_relay=*/true);
