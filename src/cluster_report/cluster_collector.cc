@@ -98,7 +98,7 @@ class ClusterCollector : public std::enable_shared_from_this<ClusterCollector> {
   }
 
  private:
-  void FinishRound(NodeReports replies) {
+  void FinishRound(NodeReports&& replies) {
     for (auto& [node, reply] : replies) {
       const wire::NodeReportRequest& request = requests_.at(node);
       if (request.groups().empty()) {

@@ -1,5 +1,6 @@
 // The decisions of the node commands and of `repair`, on the cluster of TestFleet.
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "recovery/plan/drain_plan.h"
