@@ -24,6 +24,7 @@ from harness import Cluster, Node
 from harness.cluster import Json
 from harness.process import CommandError, wait_until
 from harness.script import create_run_directory, log_progress, make_parser
+from harness.timeline import SCAN_CLASSES, Histogram
 
 SCENARIOS = ["status", "retention", "zone-reboot", "zone-loss", "power-loss", "recovery"]
 ZONE_COUNT = 3
@@ -40,6 +41,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--stall-seconds", type=float, default=2.5, help="the longest stall")
     parser.add_argument("--calls", type=int, default=30, help="of `status`; a fifth for retention")
     parser.add_argument("--timeout", type=int, default=180, help="seconds for each recovery")
+    parser.add_argument("--outage-seconds", type=int, default=45,
+                        help="length of the load around each `node confirm-disks`")
     return parser.parse_args()
 
 
@@ -105,13 +108,23 @@ class ControlPlaneBenchmark:
         return f"{format_durations(durations)}, exit statuses {exit_statuses}"
 
     def _confirm_disks(self, lost_nodes: Sequence[Node], rebooted_nodes: Sequence[Node]) -> str:
+        """The load runs from before the power loss until after the command."""
+        self._load = self._cluster.start_bench("--resume", self._load.report_path, "--duration",
+                                               f"{self._options.outage_seconds}s")
+        time.sleep(10)
         group_count = self._cut_power(lost_nodes, rebooted_nodes)
-        start_time = time.monotonic()
+        assert "rpstore node confirm-disks" in self._cluster.run_command("status").stdout
+        start_time, start_unix_seconds = time.monotonic(), time.time()
         self._cluster.run_command("node", "confirm-disks")
+        command_seconds = time.monotonic() - start_time
         outcome = self._wait_until_available(start_time)
+        failures = describe_failures(self._load.wait_for_report(), start_unix_seconds)
         for node in lost_nodes:
             node.start()
-        return f"{group_count} groups waited; {outcome} after the command's start"
+        self._cluster.wait_until_healthy(timeout_seconds=600)
+        copy_count = len(self._cluster.get_status()["retained_copies"])
+        return (f"{group_count} groups waited; the command took {command_seconds:.1f} s; "
+                f"{outcome} after its start; {failures}; {copy_count} copies are retained")
 
     def _force_recovery(self) -> str:
         group_count = self._cut_power(self._lost_nodes, self._cluster.nodes)
@@ -201,6 +214,18 @@ class ControlPlaneBenchmark:
         finally:
             stop_event.set()
             thread.join()
+
+
+def describe_failures(report: Json, start_unix_seconds: float) -> str:
+    """Describes the requests of a load that were issued after `start_unix_seconds`."""
+    first_second = int(start_unix_seconds - report["run"]["start_unix_seconds"])
+    histograms = [Histogram([second], "insert", *SCAN_CLASSES)
+                  for second in report["measurements"]["timeline"][first_second:]]
+    if not histograms:
+        return "THE LOAD HAD ENDED: raise --outage-seconds"
+    failing_seconds = max((index + 1 for index, histogram in enumerate(histograms)
+                           if histogram.error_count), default=0)
+    return f"of the load's next {len(histograms)} s, none after {failing_seconds} s had a failure"
 
 
 def format_durations(durations: Sequence[float]) -> str:
