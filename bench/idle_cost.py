@@ -15,6 +15,8 @@ from pathlib import Path
 from harness import Cluster, Json
 from harness.script import create_run_directory, log_progress, make_parser, select_cpus
 
+_STARTUP_SECONDS_PER_NODE = 0.06
+
 
 def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser = make_parser(__doc__)
@@ -63,7 +65,12 @@ def measure_interval(cluster: Cluster, seconds: float) -> Json:
 
 def measure_idle_cost(options: argparse.Namespace, directory: Path) -> list[Json]:
     with Cluster(directory, options.nodes, server_options=["--memory-limit", "256MiB"],
-                 node_cpus=[[cpu] for cpu in select_cpus(0, options.cpus)]) as cluster:
+                 node_cpus=[[cpu] for cpu in select_cpus(0, options.cpus)],
+                 initialize=False) as cluster:
+        cluster.run_command("init")
+        # Each status asks every node, which is a heavy load while they found their groups.
+        time.sleep(options.nodes * _STARTUP_SECONDS_PER_NODE)
+        cluster.wait_until_healthy()
         cluster.wait_until_groups_are_founded()
         log_progress(f"{options.nodes} nodes have founded their groups")
         time.sleep(options.settle_seconds)

@@ -34,6 +34,11 @@ The split is derived from the protocols' periods and system call traces. Only th
 | The changes above; memory is checked only with large writes; timers of whole seconds share a phase | 3,780 / 3,880 / 3,680 | 57 to 58 |
 | Events postpone the stall detector's timer; a postponed tick is cancelled first | 3,150 / 3,370 / 3,550 | 42 to 45 |
 
+That is about 70% of 0.6.0's CPU time, and 67% of that with the lease.
+
+**1,000 processes were not measured.** In one attempt each, on 16 cores of a host whose other cores were saturated, neither 0.6.0 nor this build became healthy within 150 and 200 s: both elected
+about 150 leaders a second for over a minute. 400 processes on four cores and 600 on six did not settle either. The benchmark polled `status` continuously during these starts, which it no longer does; whether that was the cause is untested.
+
 Our wrong guess was that skipping ticks would remove 17 wake-ups. By itself it removed none: the two 100 ms timers had hidden behind the ticks, on alternate phases. And Asio reprograms its
 timerfd only for a new timer that is the earliest, so a postponed timer still woke the loop. The stall detector therefore has a timerfd of its own. The gain of the cached lease steps was not measured by itself.
 

@@ -15,6 +15,14 @@ A broadcast cannot help here, and is not needed for the recovery either: a new l
 The repetitions of all nodes together stay below 0.67 a second, whatever the number of pages. A broadcast that changes the entry for which it was sent is not counted, and neither
 are those before a node joins, fails or returns. A holder that may not broadcast still fetches the page from another holder, twice a second.
 
+On 100 processes under 3,840 inserts a second, with 18 of 200 groups unavailable after the reboot, successive 10 s windows from the start of the load had 22, 4.8, 1.1, 0.1 and 0.1 broadcasts a second (one run).
+**So the target of under one a second holds only after about 30 s.** The first broadcasts of each holder and page take that long to pass.
+
+That run shared four cores with its load generator, and its insert p50 was 2 s, against 13 ms before the reboot. The cause was not traced. The earlier build was saturated there even without a fault, so it gave no comparison.
+In the simulator, whose CPUs are not a limit, a client's writes to available ranges took at most 2 ms while a third of its writes went to unavailable ones.
+
+A first version answered a refused broadcast without the reply's `broadcast` flag. Shared look-ups take that flag as final, so they ran all their rounds and failed the waiters for other keys. An existing test found it.
+
 **Cost.** If a publication of an *available* group is lost at all holders, and the first broadcast of each misses it too, the range waits for the next periodic publication, at most 60 s.
 
 **A range that waits for leases.** Its index entry names the group that withholds it, and that group's node asked the index, until the limit of forwards. The caller saw

@@ -79,5 +79,25 @@ TEST_F(UnavailableRangeTest, ReadsCauseUnderOneBroadcastASecondAndSucceedOnceThe
   EXPECT_TRUE(cluster_.CheckHistory().ok());
 }
 
+TEST_F(UnavailableRangeTest, WritesToThemDoNotDelayAClientsOtherWrites) {
+  SimClient& writer = cluster_.AddClient();
+  std::vector<Duration> latencies;
+  for (int count = 0; count < 6000; ++count) {
+    const std::string key = MakeKey(world_.random()() % kRecordCount);
+    const bool is_measured = count >= 3000 && cluster_.FindLeader(key) != nullptr;
+    writer.StartWrite({{.kind = Mutation::Kind::kPut, .key = key, .value = "value"}},
+                      [&, is_measured, start_time = world_.Now()](const auto& statuses) {
+                        if (!is_measured) return;
+                        EXPECT_EQ(statuses.front().ToString(), "ok");
+                        latencies.push_back(world_.Now() - start_time);
+                      });
+    world_.RunFor(5ms);
+  }
+  world_.RunFor(6s);
+  ASSERT_GT(latencies.size(), 500);
+  std::ranges::sort(latencies);
+  EXPECT_LT(latencies[latencies.size() * 99 / 100] / 1ms, 100);
+}
+
 }  // namespace
 }  // namespace rpstore
