@@ -16,6 +16,9 @@ constexpr int kAveragedSamples = 8;
 // oscillation. Above the second, they delay scans.
 constexpr double kMaxBusyFractionToShorten = 0.45;
 constexpr double kMinBusyFractionToLengthen = 0.6;
+// About 24 per short round. With fewer, the rounds would cause most of the node's packets and
+// syncs.
+constexpr double kMinRequestRateToShorten = 3000;
 
 }  // namespace
 
@@ -50,7 +53,9 @@ Duration ProposalPacer::ComputeInterval() {
   if (load.busy_fraction > kMinBusyFractionToLengthen) has_spare_cpu_ = false;
   const auto step_count = static_cast<unsigned>(kLatenciesPerInterval * load.busy_fraction *
                                                 round_latency_ / kMinInterval);
-  return std::min(has_spare_cpu_ ? kMaxShortInterval : kMaxInterval,
+  const bool is_short =
+      has_spare_cpu_ && request_rate_.GetRatePerSecond(runtime_.Now()) >= kMinRequestRateToShorten;
+  return std::min(is_short ? kMaxShortInterval : kMaxInterval,
                   std::bit_ceil(step_count) * kMinInterval);
 }
 
@@ -75,6 +80,7 @@ void ProposalPacer::RunRound() {
   last_round_time_ = runtime_.Now();
   last_round_wall_time_ = runtime_.GetWallTime().time_since_epoch();
   if (request_count_ > 1) pacing_end_time_ = last_round_time_ + kMaxInterval;
+  request_rate_.AddEvent(last_round_time_, static_cast<double>(request_count_));
   request_count_ = 0;
   has_large_request_ = false;
   round_deferred_ = false;

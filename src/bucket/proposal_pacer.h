@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "runtime/rate_meter.h"
 #include "runtime/runtime.h"
 
 namespace rpstore::bucket {
@@ -11,9 +12,9 @@ namespace rpstore::bucket {
 // The batching rule: decides when the leaders of one node propose the writes that they have
 // collected. A round of replication costs as much CPU time as dozens of inserts, and its latency
 // indicates that cost. So the interval between rounds is proportional to that latency and to the
-// node's busy fraction, and short while the node has CPU time to spare. Intervals are powers of two
-// and aligned to the wall clock, so that the entries of different leaders share a follower's sync.
-// See journal/replication-rounds.md.
+// node's busy fraction. It is short while the node has CPU time to spare and enough requests to
+// share that cost. Intervals are powers of two and aligned to the wall clock, so that the entries
+// of different leaders share a follower's sync. See journal/replication-rounds.md.
 class ProposalPacer {
  public:
   static constexpr Duration kMinInterval = std::chrono::milliseconds(1);
@@ -49,6 +50,7 @@ class ProposalPacer {
   Duration last_round_wall_time_{};
   TimePoint pacing_end_time_;  // Extended whenever two writes overlap.
   // Moving averages.
+  RateMeter request_rate_;
   Duration round_latency_{};
   double closed_loop_fraction_ = 0;
   std::unique_ptr<Timer> timer_;

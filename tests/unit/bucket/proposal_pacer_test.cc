@@ -50,7 +50,7 @@ class ProposalPacerTest : public testing::Test {
 };
 
 TEST_F(ProposalPacerTest, IntervalFollowsTheBusyFractionAndTheRoundLatency) {
-  ExpectInterval({.busy_percent = 65}, ProposalPacer::kMaxInterval);
+  ExpectInterval({}, ProposalPacer::kMaxInterval);
   ExpectInterval({.round_latency = 1ms}, 8ms);
   ExpectInterval({.busy_percent = 10}, 8ms);
   ExpectInterval({.round_latency = 1s, .busy_percent = 90}, ProposalPacer::kMaxInterval);
@@ -58,10 +58,17 @@ TEST_F(ProposalPacerTest, IntervalFollowsTheBusyFractionAndTheRoundLatency) {
 }
 
 TEST_F(ProposalPacerTest, RoundsAreShortUntilTheNodeIsBusyAndAgainOnceItHasRoomForThem) {
-  ExpectInterval({.busy_percent = 55}, ProposalPacer::kMaxShortInterval);
-  ExpectInterval({.busy_percent = 65}, ProposalPacer::kMaxInterval);
-  ExpectInterval({.busy_percent = 55}, ProposalPacer::kMaxInterval);
-  ExpectInterval({.busy_percent = 40}, ProposalPacer::kMaxShortInterval);
+  const auto make_load = [](int busy_percent) {
+    return Load{.request_period = 200us, .busy_percent = busy_percent};
+  };
+  ExpectInterval(make_load(55), ProposalPacer::kMaxShortInterval);
+  ExpectInterval(make_load(65), ProposalPacer::kMaxInterval);
+  ExpectInterval(make_load(55), ProposalPacer::kMaxInterval);
+  ExpectInterval(make_load(40), ProposalPacer::kMaxShortInterval);
+}
+
+TEST_F(ProposalPacerTest, RoundsOfFewRequestsAreNotShortened) {
+  ExpectInterval({.request_period = 2ms, .busy_percent = 40}, ProposalPacer::kMaxInterval);
 }
 
 TEST_F(ProposalPacerTest, ClosedLoopWritersKeepTwoRoundsInFlight) {
