@@ -9,7 +9,8 @@ namespace {
 
 // A request and its barrier take about as much CPU time as sending this much.
 constexpr double kRequestCostBytes = 32 << 10;
-constexpr double kMaxBalanceBytes = 4 << 20;
+constexpr double kMaxBalanceBytes = 2 << 20;
+constexpr double kSaturatedPercent = 85;
 constexpr double kMaxShare = 0.5;
 // The share starts to fall this many percentage points before saturation.
 constexpr double kRampPercent = 20;

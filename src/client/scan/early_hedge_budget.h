@@ -11,8 +11,6 @@ namespace rpstore::client {
 // drains. Costs are in bytes.
 class EarlyHedgeBudget {
  public:
-  static constexpr std::uint32_t kSaturatedPercent = 95;
-
   // For a reply that was not hedged early. `busy_percent` is the higher of the replica's and the
   // client's.
   void RecordReply(TimePoint send_time, TimePoint reply_time, std::size_t size_bytes,

@@ -125,6 +125,8 @@ wire::ScanRequest ScanFetcher::BuildMessage(const PlannedRequest& plan, std::uin
   message.set_silent_node(ToInteger(plan.silent_node));
   if (asks_for_stripes && !options_.has_limit && region_count <= kMaxRegionsForStriping) {
     message.set_stripe_bytes(kStripeBytes);
+    // The original often arrives first, so a hedge fetches the bulk only in a second round.
+    if (plan.hedge_count > 0) message.set_max_bytes(kMinReplyBytes);
   }
   return message;
 }

@@ -11,7 +11,7 @@ constexpr Duration kMinEarlyDelay = 2ms;
 constexpr std::uint64_t kMinEarlySampleCount = 8;
 constexpr std::uint64_t kMinSmallRepliesOnUnknownLink = 32;
 constexpr Duration kMinLateDelay = 10ms;
-constexpr int kMediansPerLateDelay = 3;
+constexpr int kMediansPerLateDelay = 4;
 // When thousands of clients start together, their separate budgets limit nothing.
 constexpr Duration kInitialDelay = 75ms;
 constexpr int kMinAttemptsPerTimeout = 8;

@@ -63,12 +63,15 @@ TimePoint ScanHedger::ComputeEarlyHedgeTime(const PendingRequest& request) const
   const Peer& awaited = call.GetAwaitedPeer();
   const TimePoint send_time = call.times().send_time;
   const SpareCapacity spare = planner_.FindSpareCapacity(call.plan(), awaited.id);
-  if (!spare.can_repeat_request || call.AwaitsBothFollowers()) return TimePoint::max();
+  if (!spare.delay_factor || call.AwaitsBothFollowers()) return TimePoint::max();
+  const auto scale = [&](Duration duration) {
+    return std::chrono::duration_cast<Duration>(*spare.delay_factor * duration);
+  };
   const TimePoint silence_time =
-      std::max(send_time + *delay * call.plan().CountRoundTrips(),
-               context_.transport->GetLastTransferTime(awaited) + *delay);
+      std::max(send_time + scale(*delay * call.plan().CountRoundTrips()),
+               context_.transport->GetLastTransferTime(awaited) + scale(*delay));
   return std::min(silence_time,
-                  std::max(spare.takeover_time, send_time + policy_.GetTakeoverDelay()));
+                  std::max(spare.takeover_time, send_time + scale(policy_.GetTakeoverDelay())));
 }
 
 bool ScanHedger::TryEarlyHedge(PendingRequest& request) {

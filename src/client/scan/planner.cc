@@ -193,16 +193,17 @@ void RequestPlanner::RecordStripeReply(NodeId node, TimePoint send_time, TimePoi
 SpareCapacity RequestPlanner::FindSpareCapacity(const PlannedRequest& request,
                                                 NodeId slow_node) const {
   // Any contact can take a miss, but thousands of new clients must not hedge theirs early.
-  if (request.is_miss) return {is_client_established_};
-  const auto replicas = replicas_.ListSpareReplicas(request.group, slow_node);
-  if (!request.is_stripe) return {!replicas.empty()};
+  if (request.is_miss) return is_client_established_ ? SpareCapacity{1} : SpareCapacity{};
   SpareCapacity spare;
-  for (const Peer* replica : replicas) {
+  for (const Peer* replica : replicas_.ListSpareReplicas(request.group, slow_node)) {
     const auto entry = replica_states_.find(replica->id);
-    const ReplicaState state = entry == replica_states_.end() ? ReplicaState() : entry->second;
-    if (state.suspension_count > 0) continue;
-    spare.can_repeat_request |= state.pending_stripe_count < kMaxPendingStripesPerReplica;
-    if (state.pending_stripe_count == 0) {
+    const ReplicaState state =
+        entry == replica_states_.end() || !request.is_stripe ? ReplicaState() : entry->second;
+    if (state.suspension_count > 0 || state.pending_stripe_count >= kMaxPendingStripesPerReplica)
+      continue;
+    const double factor = replicas_.GetHedgeDelayFactor(replica->id);
+    spare.delay_factor = std::min(spare.delay_factor.value_or(factor), factor);
+    if (request.is_stripe && state.pending_stripe_count == 0) {
       spare.takeover_time =
           std::min(spare.takeover_time, state.stripe_reply_time + state.max_stripe_duration);
     }

@@ -36,7 +36,9 @@ struct PlannedRequest {
 };
 
 struct SpareCapacity {
-  bool can_repeat_request = false;  // A healthy replica could get it at once.
+  // Set if a healthy replica could get the request at once: the lowest
+  // ReplicaSelector::GetHedgeDelayFactor of those.
+  std::optional<double> delay_factor;
   // For a stripe: when such a replica will have been idle for as long as its slowest stripe took.
   // If the client's link is the limit, the other replicas finish before that.
   TimePoint takeover_time = TimePoint::max();

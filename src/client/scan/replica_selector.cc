@@ -2,7 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
-#include "client/scan/early_hedge_budget.h"
+#include <algorithm>
 
 namespace rpstore::client {
 namespace {
@@ -55,13 +55,17 @@ ReplicaSelector::PeerList ReplicaSelector::ListSpareReplicas(GroupId group,
   if (route == nullptr) return {};
   PeerList replicas;
   for (const Peer& member : route->members) {
-    const std::uint32_t busy_percent = 100 - FindIdlePercent(member.id).value_or(100);
-    if (member.id != slow_node && health_.GetSuspicion(member) == Suspicion::kNone &&
-        busy_percent < EarlyHedgeBudget::kSaturatedPercent) {
+    if (member.id != slow_node && health_.GetSuspicion(member) == Suspicion::kNone)
       replicas.push_back(&member);
-    }
   }
   return replicas;
+}
+
+// The delay that extra work adds to a queue grows with the inverse square of its idle time.
+double ReplicaSelector::GetHedgeDelayFactor(NodeId node) const {
+  constexpr double kAmpleIdlePercent = 45;
+  const double ratio = kAmpleIdlePercent / std::max(FindIdlePercent(node).value_or(100), 1U);
+  return std::max(1.0, ratio * ratio);
 }
 
 const Peer* ReplicaSelector::FindReadableLeader(GroupId group) const {

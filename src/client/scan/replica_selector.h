@@ -23,8 +23,11 @@ class ReplicaSelector {
   // Returns the equally good recipients of a request for `group`, at least one. `rotation` selects
   // the first.
   PeerList ListReplicas(GroupId group, const RetryState& retry, std::uint64_t rotation) const;
-  // Returns the members of `group`, other than `slow_node`, that may get an early hedge.
+  // Returns the members of `group`, other than `slow_node`, that are not suspected.
   PeerList ListSpareReplicas(GroupId group, NodeId slow_node) const;
+  // Returns how many times longer than usual a request waits before `node` gets an early hedge of
+  // it. At a busy node, a duplicate delays other requests, which are then hedged too.
+  double GetHedgeDelayFactor(NodeId node) const;
   // Returns the leader of `group` if the hints allow a leader read, and otherwise nullptr.
   const Peer* FindReadableLeader(GroupId group) const;
   // Returns the follower that the client usually asks for a term check if `rank` is 0, and the

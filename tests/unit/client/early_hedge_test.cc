@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include <utility>
+#include <vector>
 
 #include "client/node_health.h"
 #include "client/scan/early_hedge_budget.h"
@@ -67,29 +67,38 @@ TEST_F(EarlyHedgeTest, FollowerThatWasSlowStillGetsTheTermCheck) {
   EXPECT_GT(cluster.client->GetStats().hedges, 0);
 }
 
-TEST_F(EarlyHedgeTest, BusyReplicasGetFewHedgesAndTheOthersAreCountedAsRefused) {
-  constexpr int kRoundCount = 100;
-  bool delays_next_reply = false;
-  cluster.term_check_busy_percent = 93;
-  cluster.scan_hook = [&](Exchange& exchange) {
-    exchange.reply.mutable_header()->set_busy_percent(93);
-    if (std::exchange(delays_next_reply, false)) exchange.delay = milliseconds(6);
+TEST_F(EarlyHedgeTest, SaturatedRepliesDrainTheBudgetAndRefusedHedgesAreCounted) {
+  cluster.scan_hook = [](Exchange& exchange) {
+    exchange.reply.mutable_header()->set_busy_percent(100);
   };
-  for (int round = 0; round < kRoundCount; ++round) {
-    delays_next_reply = true;
-    for (int index = 0; index < 3; ++index) ExpectExactScan(cluster, small_options);
-    cluster.world.RunFor(milliseconds(10));
-  }
-  const ClientStats stats = cluster.client->GetStats();
-  EXPECT_LT(stats.hedges, kRoundCount / 2);  // Including those that the set-up has paid for.
-  EXPECT_EQ(stats.hedges + stats.refused_hedges, kRoundCount);
+  for (int round = 0; round < 100; ++round) ExpectExactScan(cluster, small_options);
+  cluster.world.RunFor(client::NodeHealth::kAvoidanceTime);  // Forgets the load samples.
+  cluster.scan_hook = [](Exchange& exchange) { exchange.delay = milliseconds(6); };
+  const ScanStats stats = MeasureScan(small_options);
+  EXPECT_EQ(stats.hedges, 0);
+  EXPECT_EQ(stats.refused_hedges, 1);
+  EXPECT_EQ(cluster.client->GetStats().refused_hedges, 1);
 }
 
-TEST_F(EarlyHedgeTest, SaturatedReplicasGetNoEarlyHedge) {
-  cluster.term_check_busy_percent = 100;
-  for (int round = 0; round < 10; ++round) ExpectExactScan(cluster, small_options);
-  cluster.scan_hook = [](Exchange& exchange) { exchange.delay = milliseconds(6); };
-  EXPECT_EQ(MeasureScan(small_options).hedges, 0);
+TEST_F(EarlyHedgeTest, BusyReplicasGetHedgesLater) {
+  cluster.term_check_busy_percent = 75;
+  ExpectExactScan(cluster, small_options);
+  cluster.scan_hook = [](Exchange& exchange) {
+    if (exchange.node_index == 0) exchange.delay = milliseconds(100);
+  };
+  const ScanStats stats = MeasureScan(small_options);
+  EXPECT_GT(stats.elapsed, milliseconds(6));
+  EXPECT_LT(stats.elapsed, milliseconds(9));
+}
+
+TEST_F(EarlyHedgeTest, HedgeOfAFirstRequestAsksForFewBytesAndItsRemainderFollowsAtOnce) {
+  std::vector<std::uint64_t> max_bytes;
+  cluster.scan_hook = [&](Exchange& exchange) {
+    if (exchange.node_index == 0) exchange.delay = milliseconds(100);
+    max_bytes.push_back(exchange.request.max_bytes());
+  };
+  EXPECT_LT(MeasureScan({.to = MakeKey(300)}).elapsed, milliseconds(6));
+  EXPECT_EQ(max_bytes, (std::vector<std::uint64_t>{768 << 10, 64 << 10, 768 << 10}));
 }
 
 TEST_F(EarlyHedgeTest, OtherReplicasRepeatTheStripesOfAStalledOne) {
@@ -159,8 +168,8 @@ int CountAffordableHedges(std::uint32_t busy_percent, Duration latency) {
 
 TEST(EarlyHedgeBudgetTest, ShareIsAHalfWithSpareCapacityAndZeroAtSaturation) {
   EXPECT_NEAR(CountAffordableHedges(60, milliseconds(2)), 500, 2);
-  EXPECT_NEAR(CountAffordableHedges(85, milliseconds(2)), 250, 2);
-  EXPECT_EQ(CountAffordableHedges(95, milliseconds(2)), 0);
+  EXPECT_NEAR(CountAffordableHedges(75, milliseconds(2)), 250, 2);
+  EXPECT_EQ(CountAffordableHedges(85, milliseconds(2)), 0);
   EXPECT_EQ(CountAffordableHedges(60, milliseconds(30)), 0);  // The link is never idle.
 }
 
