@@ -17,9 +17,9 @@ Without a fault, 100 one-core servers made 393 handoffs, 262 leadership transfer
 |---|---|---|
 | Congested, with a load far above the mean | Ranges move | 0.3 s |
 | Congested, with a load above the mean | Ranges move | 3 s |
-| Congested at any load | Leaderships leave, and stay away for two minutes | 5 s |
-| Congested, and busier than the others at an ordinary load | Ranges move | 60 s, which outlasts most steal episodes |
-| A stall of over 200 ms | The node is given no leadership for minutes | |
+| Congested, and busier than the others | Leaderships leave, and stay away for two minutes | 5 s |
+| The same, at an ordinary load | Ranges move | 60 s, which outlasts most steal episodes |
+| A stall of over 200 ms | Balancing gives the node no leadership for minutes | |
 | Stalls of over 100 ms on a tenth of the nodes | The election timeout grows by up to 400 ms | |
 
 The transfer period is gone, and so are transfers between nodes whose leader counts differ by one. Spreads keep their rule, since a hot tail on a busy node is its own cause.
@@ -57,3 +57,11 @@ each step of that handoff waited in it. Six queued samples in a row now suffice.
 | **0.3 s**, on that build | 0; 7,094; 0 |
 
 The remaining failures of both rules have another cause: a slow machine saturates below the rate at which a tail counts as hot, so its spread comes seconds late.
+
+**Absolute rules after a cluster-wide overload.** On 100 real servers, a cold start kept all of them saturated for 70 s. In the 80 measured seconds there were 1 election and 109 handoffs, against 18 and 239 for the
+old rules on the same machines, but no leadership left a server with 48 to 62% steal time. We suspect two causes, since the logs show the congestion but not the reason for each refusal.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Every follower had stalled during the overload, or was briefly congested, and so was refused | 52 transfers followed at once when a zone restarted with empty records | A congested leader ignores past stalls and the first second of congestion |
+| Every node had been congested for a minute, so any that recovered later than the mean counted as a slow machine | Load transfers rose from 5 to 41 per 10 s during the recovery | The time counts only while a node is busier than the mean |

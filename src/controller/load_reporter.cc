@@ -20,7 +20,7 @@ void LoadReporter::ReportLoad() {
   NodeLoad load = context_.MeasureRates();
   UpdateDelayTimer(load);
   const TimePoint now = context_.runtime.Now();
-  if (const std::optional<Duration> time = delays_.GetCongestionTime(now)) {
+  if (const std::optional<Duration> time = delays_.congestion_time()) {
     load.congestion_seconds = *time / std::chrono::seconds(1) + 1;
   }
   load.longest_stall_ms = delays_.GetLongestStall(now) / std::chrono::milliseconds(1);
@@ -80,12 +80,12 @@ void LoadReporter::SampleDelays(TimePoint due_time) {
   ScheduleDelaySample();
   Runtime& runtime = context_.runtime;
   const TimePoint now = runtime.Now();
-  const placement::DelayTracker::Sample sample{runtime.GetLoad(), now - due_time,
-                                               context_.is_throttling_writes(),
-                                               runtime.network().GetUnsentBytes()};
-  const bool was_congested = delays_.GetCongestionTime(now).has_value();
+  const placement::DelayTracker::Sample sample{
+      runtime.GetLoad(), now - due_time, context_.is_throttling_writes(),
+      runtime.network().GetUnsentBytes(), context_.GetMeans().utilization};
+  const bool was_congested = delays_.congestion_time().has_value();
   delays_.RecordSample(now, sample);
-  if (was_congested || !delays_.GetCongestionTime(now)) return;
+  if (was_congested || !delays_.congestion_time()) return;
   spdlog::info(
       "the node is congested: {}% busy, queue delay {} ms, {} unsent bytes, writes {}throttled",
       sample.load.GetBusyPercent(), sample.load.queue_delay / std::chrono::milliseconds(1),

@@ -42,8 +42,15 @@ void DelayTracker::RecordSample(TimePoint now, const Sample& sample) {
   if (consecutive_queued_count_ == kStartSampleCount) {
     queued_fraction_ = std::max(queued_fraction_, kStartFraction);
   }
-  if (queued_fraction_ < kEndFraction) congestion_start_time_.reset();
-  if (queued_fraction_ >= kStartFraction && !congestion_start_time_) congestion_start_time_ = now;
+  if (queued_fraction_ < kEndFraction) congestion_time_.reset();
+  if (congestion_time_) {
+    const bool is_above_mean =
+        sample.load.busy_fraction > (1 + kOverloadMargin) * sample.mean_busy_fraction;
+    congestion_time_ = std::max(
+        *congestion_time_ + (is_above_mean ? kSamplePeriod : -kSamplePeriod), Duration::zero());
+  } else if (queued_fraction_ >= kStartFraction) {
+    congestion_time_ = Duration::zero();
+  }
 
   const std::int64_t index = GetWindowIndex(now);
   StallWindow& window = stall_windows_[index & 1];
@@ -54,12 +61,7 @@ void DelayTracker::RecordSample(TimePoint now, const Sample& sample) {
 void DelayTracker::ResetCongestion() {
   queued_fraction_ = 0;
   consecutive_queued_count_ = 0;
-  congestion_start_time_.reset();
-}
-
-std::optional<Duration> DelayTracker::GetCongestionTime(TimePoint now) const {
-  if (!congestion_start_time_) return std::nullopt;
-  return now - *congestion_start_time_;
+  congestion_time_.reset();
 }
 
 Duration DelayTracker::GetLongestStall(TimePoint now) const {

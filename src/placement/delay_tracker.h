@@ -20,6 +20,7 @@ class DelayTracker {
     Duration timer_delay{};             // How late the sample is.
     bool is_throttling_writes = false;  // The queue is then at the clients.
     std::size_t unsent_bytes = 0;       // Of all connections.
+    double mean_busy_fraction = 0;      // Of the cluster.
   };
 
   // Call kSamplePeriod after the previous call, while the node has requests.
@@ -27,15 +28,17 @@ class DelayTracker {
   // Call when the node has no requests.
   void ResetCongestion();
 
-  // Returns for how long most samples have shown a queue, or nullopt if they do not.
-  std::optional<Duration> GetCongestionTime(TimePoint now) const;
+  // Returns nullopt unless most samples show a queue. The time rises while the node is also busier
+  // than the mean, and otherwise falls: an overload of the whole cluster identifies no slow
+  // machine.
+  std::optional<Duration> congestion_time() const { return congestion_time_; }
   Duration GetLongestStall(TimePoint now) const;
 
  private:
   // The moving average over samples, not over time, so that a stall of any length counts little.
   double queued_fraction_ = 0;
   int consecutive_queued_count_ = 0;
-  std::optional<TimePoint> congestion_start_time_;
+  std::optional<Duration> congestion_time_;
   struct StallWindow {
     std::int64_t index = 0;  // Its start divided by kStallWindow.
     Duration longest_stall{};

@@ -21,9 +21,12 @@ constexpr milliseconds kMaxStallAllowance{400};
 // A stall is common if one node in this many has had it, and at least two.
 constexpr std::size_t kNodesPerCommonStall = 10;
 
-bool IsReliableSuccessor(const NodeLoad& load) {
-  return milliseconds(load.longest_stall_ms) <= kToleratedStall && !load.has_shed_leadership &&
-         load.congestion_seconds == 0;
+// A congested leader cannot wait for a perfect successor: after an overload, all nodes have
+// stalled.
+bool IsReliableSuccessor(const NodeLoad& load, TransferReason reason) {
+  if (load.has_shed_leadership) return false;
+  if (reason == TransferReason::kCongestion) return load.congestion_seconds <= 1;
+  return load.congestion_seconds == 0 && milliseconds(load.longest_stall_ms) <= kToleratedStall;
 }
 
 TransferReason SelectReason(const LoadModel& model, NodeId leader) {
@@ -59,7 +62,7 @@ std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topolog
         topology.GetLeaderCount(node) + 2 > topology.GetLeaderCount(leader)) {
       return false;
     }
-    return IsReliableSuccessor(nodes.at(node).load) &&
+    return IsReliableSuccessor(nodes.at(node).load, reason) &&
            get_load(node) + kLoadPerLeadership + moved_load <
                kMaxSuccessorLoadFraction * get_load(leader);
   };

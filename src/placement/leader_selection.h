@@ -33,8 +33,8 @@ inline bool MayLead(const NodeMap& nodes, NodeId node) {
 
 // Returns the transfer of `group` to the least loaded acceptable one of `successors`, if there is a
 // TransferReason. A leadership cannot move back and forth: a transfer by count lowers the sum of
-// the squared counts, and a node that has stalled or shed a leadership takes one only from an
-// ineligible node.
+// the squared counts and skips a node that has stalled, and a node that has shed a leadership takes
+// one only from an ineligible node.
 std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topology& topology,
                                            const GroupLoad& group,
                                            const std::vector<NodeId>& successors);

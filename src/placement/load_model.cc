@@ -5,8 +5,7 @@
 namespace rpstore::placement {
 namespace {
 
-// Fractions of the mean load. The second applies only up to kNegligibleNodeLoad.
-constexpr double kOverloadMargin = 0.1;
+// A fraction of the mean load, which applies only up to kNegligibleNodeLoad.
 constexpr double kLightLoadMargin = 0.5;
 // Of a relayed tail with about 7,000 writes per second and their scans.
 constexpr double kMinHotLoad = 2000;

@@ -20,6 +20,8 @@ inline constexpr double kLoadPerSentByte = 1.0 / (8 << 10);
 inline constexpr double kLeaderReadShare = 0.5;
 // A node that is this busy has no slack for a burst or for the failure of another.
 inline constexpr double kMaxUtilization = 0.7;
+// A smaller excess over the mean load or utilization is noise.
+inline constexpr double kOverloadMargin = 0.1;
 // A smaller load is not worth a handoff.
 inline constexpr double kMinPartLoad = 20;
 // A few percent of a core.

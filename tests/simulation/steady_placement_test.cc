@@ -17,7 +17,7 @@ class SteadyPlacementTest : public testing::Test {
 
   std::uint64_t GetProbeCount(const char* name) { return cluster_.world().GetProbeCount(name); }
 
-  // Stores 20 routes in one group, and then starts 330 scans a second for 10 s.
+  // Stores 20 routes in one group, and then scans 3,300 times: every 3 ms, but at most 8 at once.
   void ScanRoutes(Duration cost_per_frame) {
     RouteLoad load(cluster_, 30, 20);
     cluster_.world().RunFor(30s);
@@ -27,10 +27,14 @@ class SteadyPlacementTest : public testing::Test {
       cluster_.machine(index).cpu().SetCosts({.per_frame = cost_per_frame});
     }
     for (int index = 0; index < 3300; ++index) {
+      ASSERT_TRUE(cluster_.world().RunUntil([this] { return pending_scan_count_ < 8; }, 10s));
+      ++pending_scan_count_;
       ScanOptions options = ScanOptions::ForPrefix(fmt::format("R{}/", index % 20));
       options.limit = 1;
-      load.client().core().Scan(
-          options, [](const Result<ScanResult>& result) { EXPECT_TRUE(result.has_value()); });
+      load.client().core().Scan(options, [this](const Result<ScanResult>& result) {
+        --pending_scan_count_;
+        EXPECT_TRUE(result.has_value());
+      });
       cluster_.world().RunFor(3ms);
     }
     cluster_.world().RunFor(5s);
@@ -40,6 +44,7 @@ class SteadyPlacementTest : public testing::Test {
     return cluster_.node(index)->context().membership.self().load.leader_count;
   }
 
+  int pending_scan_count_ = 0;
   SimCluster cluster_{{.node_count = 6}};
 };
 

@@ -160,11 +160,13 @@ TEST_F(DecisionTest, LastingCongestionMovesALeadershipToAFollowerThatHasShedNone
   EXPECT_THAT(WaitForActions().transfers, IsEmpty());
   cluster_.GetNode(1).load.congestion_seconds = 5;
   cluster_.GetNode(2).load.has_shed_leadership = true;
+  cluster_.GetNode(3).load.longest_stall_ms = 400;
+  cluster_.GetNode(3).load.congestion_seconds = 1;
   const LeaderTransfer transfer = WaitForActions().transfers.at(0);
   EXPECT_EQ(transfer.group, loaded_group);
   EXPECT_EQ(transfer.target, NodeId{3});
   EXPECT_EQ(transfer.reason, TransferReason::kCongestion);
-  cluster_.GetNode(3).load.congestion_seconds = 1;
+  cluster_.GetNode(3).load.congestion_seconds = 2;
   EXPECT_THAT(WaitForActions().transfers, IsEmpty());
 }
 
@@ -183,7 +185,7 @@ TEST(StallAllowanceTest, CoversTwiceTheStallOfATenthOfTheNodesUpToALimit) {
   EXPECT_EQ(ComputeStallAllowance(small_cluster.nodes), 0ms);
 }
 
-TEST_F(DecisionTest, NodeThatHasStalledGetsALeadershipOnlyFromANodeThatMayNotLead) {
+TEST_F(DecisionTest, NodeThatHasStalledGetsNoLeadershipForBalanceButFromADrain) {
   for (int index = 0; index < 3; ++index) AddLedGroup(0);
   for (const std::uint64_t node : {2, 3}) cluster_.GetNode(node).load.longest_stall_ms = 400;
   EXPECT_THAT(WaitForActions().transfers, IsEmpty());

@@ -25,7 +25,7 @@ class DelayTrackerTest : public testing::Test {
     return was_congested;
   }
 
-  bool IsCongested() const { return tracker_.GetCongestionTime(now_).has_value(); }
+  bool IsCongested() const { return tracker_.congestion_time().has_value(); }
 
   DelayTracker tracker_;
   TimePoint now_ = TimePoint() + 1h;
@@ -58,17 +58,25 @@ TEST_F(DelayTrackerTest, StallsOfHalfOfTheTimeAreNoCongestion) {
 TEST_F(DelayTrackerTest, QueueInThreeOfFourSamplesIsCongestion) {
   for (int period = 0; period < 15; ++period) {
     RecordSamples(150ms, {.load = {10ms, 0.8}});
-    RecordSample({});
+    RecordSample({.load = {0ms, 0.8}});
   }
-  EXPECT_GT(tracker_.GetCongestionTime(now_), 1s);
+  EXPECT_GT(tracker_.congestion_time(), 1s);
 }
 
 TEST_F(DelayTrackerTest, CongestionOutlastsAShortGapAndEndsAfterASecond) {
   RecordSamples(10s, {.load = {10ms, 0.8}});
   RecordSamples(500ms, {});
-  EXPECT_GT(tracker_.GetCongestionTime(now_), 9s);
+  EXPECT_GT(tracker_.congestion_time(), 9s);
   RecordSamples(500ms, {});
   EXPECT_FALSE(IsCongested());
+}
+
+TEST_F(DelayTrackerTest, OverloadOfTheWholeClusterAddsNoCongestionTime) {
+  RecordSamples(2min, {.load = {10ms, 1}, .mean_busy_fraction = 0.95});
+  EXPECT_EQ(tracker_.congestion_time(), 0s);
+  RecordSamples(5s, {.load = {10ms, 1}, .mean_busy_fraction = 0.7});
+  RecordSamples(1s, {.load = {10ms, 0.75}, .mean_busy_fraction = 0.7});
+  EXPECT_EQ(tracker_.congestion_time(), 4s);
 }
 
 TEST_F(DelayTrackerTest, LongestStallIsRememberedForTwoToFourMinutes) {
