@@ -51,3 +51,26 @@ The detection lags by up to 6 s and needs a running observer. In three nodes wit
 
 The first Spin model let every replica reboot at any time. It had 9.3 million states and took 240 CPU-seconds with its mutants; one reboot of one or all replicas leaves 0.7 million and 14 s.
 A mutant that cleared the mark at the first append passed in the larger model, whose appends carry the whole log. It was dropped: the code clears the mark only at verification.
+
+The simulator's profile `site-power-loss` found one fault in its first 960 seeds. Run 10 ms after an outage, the command saw leaders that still reported a quorum, and returned success for groups
+that were about to stop. It now requires each group to be seen once with a leader, two verified voters and a lease. Another 900 seeds passed.
+With the planted bug `authorize_lost_log`, 5 of 16 seeds return a stale read.
+
+The observers also notice many memory snapshots, and log an error. They revoke no verification: the replica has usually voted before their answer arrives.
+
+## Measurements
+
+`bench/control_plane.py --scenarios power-loss zone-loss zone-reboot`, one run each, with the data on tmpfs of a 32-core machine that had other work. The 600 processes had 16 cores of their own.
+The time runs from the start of the command until `status` shows every range available. The target was 30 s.
+
+| Outage | 150 processes: groups that waited | Time | 600 processes: groups that waited | Time |
+|---|---|---|---|---|
+| All reboot, 2% stay off | 18 of 300 | 0.8 s | 72 of 1,204 | 2.8 s |
+| All reboot, a zone stays off | 300 | 0.8 s | 1,204 | 15.9 s |
+| One reboots while a zone is off | 6 | 0.9 s | 6 | 6.3 s |
+
+With 150 processes, the checked load ran from before the outage until after the command. No request failed that was issued a second or more after the command's start, and the read-back found every record.
+The late machines retained three copies in all.
+
+With 600, the load covered each power loss and found no violation, but `--outage-seconds 55` had passed before the command began, so **those times are without load**. Allow about 150 s at that size.
+The run's time limit also ended it before the read-back. One copy was retained. An old disk was tested only on four processes and in the simulator.
