@@ -1,6 +1,7 @@
 #include "base/buffer_pool.h"
 
 #include <pthread.h>
+#include <sanitizer/asan_interface.h>
 
 #include <algorithm>
 #include <bit>
@@ -97,7 +98,12 @@ std::shared_ptr<char[]> AllocatePooledBuffer(std::size_t size_bytes) {
     return std::make_shared_for_overwrite<char[]>(size_bytes);
   }
   const std::size_t capacity = RoundUpCapacity(size_bytes);
-  return {GetPool().TakeBuffer(capacity).release(), [capacity](char* buffer) {
+  char* const start = GetPool().TakeBuffer(capacity).release();
+  // AddressSanitizer then reports an overrun into the spare capacity, and a use of an idle buffer.
+  ASAN_POISON_MEMORY_REGION(start, capacity);
+  ASAN_UNPOISON_MEMORY_REGION(start, size_bytes);
+  return {start, [capacity](char* buffer) {
+            ASAN_POISON_MEMORY_REGION(buffer, capacity);
             GetPool().ReturnBuffer(std::unique_ptr<char[]>(buffer), capacity);
           }};
 }

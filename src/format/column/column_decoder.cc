@@ -1,3 +1,6 @@
+#include <absl/base/config.h>
+#include <sanitizer/asan_interface.h>
+
 #include <algorithm>
 #include <array>
 #include <memory>
@@ -17,6 +20,29 @@ struct Scratch {
   std::array<std::byte, std::size_t{128} << 10> memory;
   RowProgram program;
 };
+
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+// Poisons all bytes but the requested ones, so that an overrun of one array is reported.
+class ScratchArena : public std::pmr::monotonic_buffer_resource {
+ public:
+  ScratchArena(void* buffer, std::size_t size_bytes)
+      : monotonic_buffer_resource(buffer, size_bytes) {
+    ASAN_POISON_MEMORY_REGION(buffer, size_bytes);
+  }
+
+ private:
+  void* do_allocate(std::size_t size_bytes, std::size_t alignment) override {
+    constexpr std::size_t kRedZoneBytes = 128;
+    void* const array =
+        monotonic_buffer_resource::do_allocate(size_bytes + kRedZoneBytes, alignment);
+    ASAN_POISON_MEMORY_REGION(array, size_bytes + kRedZoneBytes);
+    ASAN_UNPOISON_MEMORY_REGION(array, size_bytes);
+    return array;
+  }
+};
+#else
+using ScratchArena = std::pmr::monotonic_buffer_resource;
+#endif
 
 // All keys have the same first `shared_bytes`, and at least `min_bytes`. Up to 16 of the bytes in
 // between almost always decide.
@@ -161,7 +187,7 @@ bool DecodeColumnPayload(const BlockHeader& header, const DecodeOptions& options
     return false;
   }
   thread_local const auto scratch = std::make_unique_for_overwrite<Scratch>();
-  std::pmr::monotonic_buffer_resource memory(scratch->memory.data(), scratch->memory.size());
+  ScratchArena memory(scratch->memory.data(), scratch->memory.size());
   const auto allocate_padded = [&memory](std::size_t size_bytes) {
     return static_cast<char*>(memory.allocate(size_bytes + kKernelPaddingBytes));
   };

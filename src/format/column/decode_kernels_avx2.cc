@@ -121,21 +121,25 @@ RP_AVX2 void UnpackSymbols(const char* packed, unsigned width, const Alphabet& a
 }
 
 // Each of these halves the groups of digits in every lane, and puts the high half first. A division
-// is a multiplication by a scaled reciprocal that is exact for the possible dividends.
+// is a multiplication by a scaled reciprocal that is exact for the possible dividends. Padding
+// lanes hold arbitrary values, on which the signed `operator-` of a vector would overflow.
 RP_AVX2 inline __m256i SplitIntoQuads(__m256i numbers) {
   const __m256i high =
       _mm256_srli_epi64(_mm256_mul_epu32(numbers, _mm256_set1_epi64x(109'951'163)), 40);
-  return high | _mm256_slli_epi64(numbers - _mm256_mul_epu32(high, _mm256_set1_epi64x(10'000)), 32);
+  const __m256i low = _mm256_sub_epi64(numbers, _mm256_mul_epu32(high, _mm256_set1_epi64x(10'000)));
+  return high | _mm256_slli_epi64(low, 32);
 }
 
 RP_AVX2 inline __m256i SplitIntoPairs(__m256i quads) {
   const __m256i high = _mm256_srli_epi16(_mm256_mulhi_epu16(quads, _mm256_set1_epi16(5243)), 3);
-  return high | _mm256_slli_epi32(quads - _mm256_madd_epi16(high, _mm256_set1_epi16(100)), 16);
+  const __m256i low = _mm256_sub_epi32(quads, _mm256_madd_epi16(high, _mm256_set1_epi16(100)));
+  return high | _mm256_slli_epi32(low, 16);
 }
 
 RP_AVX2 inline __m256i SplitIntoDigits(__m256i pairs) {
   const __m256i high = _mm256_mulhi_epu16(pairs, _mm256_set1_epi16(6554));
-  return high | _mm256_slli_epi16(pairs - _mm256_maddubs_epi16(high, _mm256_set1_epi16(10)), 8);
+  const __m256i low = _mm256_sub_epi16(pairs, _mm256_maddubs_epi16(high, _mm256_set1_epi16(10)));
+  return high | _mm256_slli_epi16(low, 8);
 }
 
 template <std::size_t kMaxDigits>
