@@ -4,6 +4,7 @@
 
 #include "index/page_directory.h"
 #include "protocol/frame.h"
+#include "routing/wire_conversion.h"
 #include "server/requests/recent_readers.h"
 #include "simulation/harness/sim_cluster.h"
 
@@ -176,6 +177,38 @@ TEST_F(AddressingTest, NewClientScansScatteredBucketsWithFewMissesPerPage) {
   EXPECT_EQ(result.records.size(), record_count_);
   EXPECT_GT(cluster_->world().GetProbeCount("scan.scattered_range_refused"), 0U);
   EXPECT_LE(result.stats.iams, 2 * GetMembership().page_bounds().size());
+}
+
+// The client names a read position in stripes of any part of its request, also of a refused one.
+TEST_F(AddressingTest, ReadPositionCoversWritesInTheRefusedPartOfAScatteredRange) {
+  StartCluster("index");
+  AppendRecords(600);
+  SimClient& writer = cluster_->AddClient();
+  for (std::size_t index = 0; index < record_count_; ++index)
+    ASSERT_TRUE(writer.Insert(MakeKey(index) + "/", "").ok());
+  SimulatedWorld& world = cluster_->world();
+  world.RunFor(seconds(1));
+  wire::ScanRequest request;
+  request.mutable_header()->set_epoch(1);
+  request.set_max_bytes(1);
+  ToWire(KeyRange::All(), *request.add_intervals());
+  const std::vector<Node*> nodes = cluster_->ListRunningNodes();
+  for (const Node* node : std::span(nodes).subspan(1)) {
+    const auto incoming = AwaitResult<Result<Incoming>>(world, [&](auto done) {
+      nodes.front()->context().transport.Call(node->context().membership.self().peer,
+                                              MessageType::kScan, request, {}, seconds(1), done);
+    });
+    wire::ScanReply reply;
+    ASSERT_TRUE(incoming && incoming->ParseBody(reply));
+    for (const wire::ReadPosition& position : reply.read_positions()) {
+      BucketGroup* group = node->context().buckets.FindGroup(GroupId{position.group()});
+      ASSERT_NE(group, nullptr);
+      const LogPosition required = group->replica().FindRequiredPosition(
+          std::array{KeyRange::All()}, group->replica().GetAppliedPosition());
+      EXPECT_GE(position.index(), ToInteger(required.index));
+    }
+  }
+  EXPECT_GT(world.GetProbeCount("scan.scattered_range_refused"), 0U);
 }
 
 TEST_F(AddressingTest, EstablishedClientFollowsAtMostTwoRedirects) {

@@ -106,6 +106,7 @@ void ScanExecution::Start(std::vector<BucketGroup*> groups, ExecutionTokens toke
       context_.membership.settings().addressing == Addressing::kIndex) {
     if (const auto scattered = CutScatteredRange(groups, budget_.reverse, regions_.front().range)) {
       context_.runtime.HitProbe("scan.scattered_range_refused");
+      barriers_cover_request_ = false;
       RefuseAsMisdirected({*scattered, regions_.front().slots});
       groups = context_.buckets.FindOwners(regions_.front().range);
     }
@@ -340,7 +341,7 @@ void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
 
 // Only for a group that has a piece, since the client checks its term claims against the pieces.
 void ScanExecution::AddReadPosition(const Part& part, const Replica& replica) {
-  if (budget_.limit != 0 || !part.applied_position) return;
+  if (budget_.limit != 0 || !part.applied_position || !barriers_cover_request_) return;
   const LogPosition required =
       replica.FindRequiredPosition(ListIntervals(), *part.applied_position);
   wire::ReadPosition& position = *reply_.add_read_positions();

@@ -88,6 +88,8 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   // New clients come by the thousand, and then wait for CPU time rather than for a slow peer.
   const bool is_from_new_client_;
   bool stale_image_;
+  // False once `regions_` lacks a part of the request, for which a read position must hold too.
+  bool barriers_cover_request_ = true;
   Completion done_;
 
   TimePoint phase_start_time_ = context_.runtime.Now();
