@@ -49,3 +49,7 @@ The rest of that run:
 - A writer machine without CPU and one limited to 5 Mbit/s, for 10 s, failed 12,208 inserts.
 - Steady load made 233 handoffs and 37 leadership transfers, but only 2 elections. 6.2% of the scans and 3.4% of the inserts were forwarded.
 - A zone that crashed for 18 s failed no request, and one that paused for 16 s two inserts. No answer was wrong, and the read-back was complete.
+
+## The cold start
+
+Further question: which changes shorten the cold start, in which 500,000 TLS connections are opened under the full load? It is a collapse of saturated machines, whose cost per packet neither loopback nor the fleet model has.
