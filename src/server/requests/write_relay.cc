@@ -18,12 +18,17 @@ constexpr std::size_t kMaxBatchesInFlight = 2;
 constexpr Duration kSecondBatchDelay = std::chrono::milliseconds(25);
 // Below the timeout of a client's attempt, which would send the request again.
 constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(500);
-constexpr Duration kMaxLeaderSilence = std::chrono::milliseconds(200);
+constexpr Duration kMinLeaderSilence = std::chrono::milliseconds(200);
+// A look-up takes more packets than a batch. If all leaders are late, looking for their successors
+// would keep them so.
+constexpr int kLatenciesPerLeaderSilence = 4;
+constexpr Duration kMaxLeaderSilence = std::chrono::seconds(2);
+constexpr Duration kLatencyLifetime = std::chrono::seconds(1);
 // Longer than the election that follows a loss of power, during which the clients must not turn to
 // the followers, and shorter than a client's attempt.
 constexpr Duration kMaxUnacknowledgedTime = std::chrono::milliseconds(600);
 constexpr Duration kBatchTimeout = std::chrono::seconds(5);
-constexpr Duration kLookupInterval = std::chrono::milliseconds(50);
+constexpr int kLookupsPerLeaderSilence = 4;
 
 }  // namespace
 
@@ -111,10 +116,10 @@ void WriteRelay::SendBatch(const Destination& destination) {
   }
   if (queue.sent_batches.size() == kMaxBatchesInFlight) return;
   if (queue.sent_batches.empty()) {
-    ScheduleLookup(destination, KnowsOtherLeader(destination) ? Duration{} : kMaxLeaderSilence);
+    ScheduleLookup(destination, KnowsOtherLeader(destination) ? Duration{} : GetMaxLeaderSilence());
   }
-  const Batch& batch = queue.sent_batches[++last_batch_id_] = TakeBatch(queue);
-  queue.last_send_time = context_.runtime.Now();
+  Batch& batch = queue.sent_batches[++last_batch_id_] = TakeBatch(queue);
+  batch.front().send_time = queue.last_send_time = context_.runtime.Now();
   message_.Clear();
   message_.set_busy_percent(context_.runtime.GetLoad().GetBusyPercent());
   for (const PendingRequest& request : batch) {
@@ -166,6 +171,21 @@ bool WriteRelay::KnowsOtherLeader(const Destination& destination) const {
          });
 }
 
+// A sample is capped, so that the replies of one leader that has resumed change little.
+void WriteRelay::RecordBatchLatency(Duration latency) {
+  constexpr int kSmoothedSampleCount = 16;
+  const Duration sample = std::min(latency, GetMaxLeaderSilence());
+  const TimePoint now = context_.runtime.Now();
+  if (now >= std::exchange(last_reply_time_, now) + kLatencyLifetime) mean_batch_latency_ = {};
+  mean_batch_latency_ += (sample - mean_batch_latency_) / kSmoothedSampleCount;
+}
+
+Duration WriteRelay::GetMaxLeaderSilence() const {
+  if (context_.runtime.Now() >= last_reply_time_ + kLatencyLifetime) return kMinLeaderSilence;
+  return std::clamp(kLatenciesPerLeaderSilence * mean_batch_latency_, kMinLeaderSilence,
+                    kMaxLeaderSilence);
+}
+
 void WriteRelay::ScheduleLookup(const Destination& destination, Duration delay) {
   queues_.at(destination).lookup_timer = context_.runtime.Schedule(
       delay, [this, destination] { LookUpLeader(Destination(destination)); });
@@ -178,11 +198,11 @@ void WriteRelay::LookUpLeader(const Destination& destination) {
   // refusal makes the client leave this relay.
   const TimePoint now = context_.runtime.Now();
   const TimePoint enqueue_time = queue.sent_batches.begin()->second.front().enqueue_time;
-  if (now - enqueue_time >= kMaxLeaderSilence &&
+  if (now - enqueue_time >= kMinLeaderSilence &&
       context_.transport.IsUnacknowledgedSince(queue.leader, now - kMaxUnacknowledgedTime)) {
     return RefuseCutOffQueue(destination);
   }
-  ScheduleLookup(destination, kLookupInterval);
+  ScheduleLookup(destination, GetMaxLeaderSilence() / kLookupsPerLeaderSilence);
   if (!lookups_.CanAnswer(destination.first)) return;
   wire::RequestHeader header;
   header.set_forwards(1);  // Asks the members, also if this node is no delegate of the group.
@@ -245,7 +265,7 @@ void WriteRelay::FinishBatch(const Destination& destination, std::uint64_t batch
   Queue& queue = entry->second;
   const Batch batch = std::move(queue.sent_batches.extract(batch_id).mapped());
   pending_count_ -= batch.size();
-  if (!queue.sent_batches.empty()) ScheduleLookup(destination, kMaxLeaderSilence);
+  if (!queue.sent_batches.empty()) ScheduleLookup(destination, GetMaxLeaderSilence());
   const bool is_answered =
       result && result->ParseBody(replies_) && replies_.replies_size() == std::ssize(batch);
   const bool is_open_loop =
@@ -253,6 +273,7 @@ void WriteRelay::FinishBatch(const Destination& destination, std::uint64_t batch
   queue.batch_interval =
       std::chrono::microseconds(is_answered && is_open_loop ? replies_.batch_interval_us() : 0);
   if (is_answered) {
+    RecordBatchLatency(context_.runtime.Now() - batch.front().send_time);
     queue.max_batch_bytes = replies_.max_batch_bytes();
     ApplyAdjustments(destination.first, queue);
   }

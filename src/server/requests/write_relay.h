@@ -38,6 +38,7 @@ class WriteRelay {
     bool is_closed_loop = false;
     TimePoint enqueue_time;
     TimePoint start_time;  // See GetStartTime.
+    TimePoint send_time;   // Set only for the first request of a sent batch.
   };
   using Batch = std::vector<PendingRequest>;
   using Destination = std::pair<GroupId, NodeId>;
@@ -63,6 +64,9 @@ class WriteRelay {
   void RefuseDelayedRequests(Queue& queue);
   // Returns whether gossip or another client names a different leader for the group.
   bool KnowsOtherLeader(const Destination& destination) const;
+  void RecordBatchLatency(Duration latency);
+  // Returns how long a leader may be silent before this node looks for another.
+  Duration GetMaxLeaderSilence() const;
   void ScheduleLookup(const Destination& destination, Duration delay);
   void LookUpLeader(const Destination& destination);
   // Ends all requests for `destination`, and names its successor in `header`.
@@ -86,6 +90,8 @@ class WriteRelay {
   Image image_{/*max_entries=*/1024};
   std::size_t pending_count_ = 0;
   std::uint64_t last_batch_id_ = 0;
+  Duration mean_batch_latency_{};  // Over all leaders.
+  TimePoint last_reply_time_;
   wire::RelayedWrites message_;  // Reused, as is `replies_`, to avoid allocations.
   wire::RelayedReplies replies_;
 };
