@@ -35,6 +35,11 @@ Status MakeNotJoinedError() {
   return {StatusCode::kUnavailable, "the node has not joined an initialized cluster"};
 }
 
+prometheus::Counter& GetHandshakeCounter(Metrics& metrics, const std::string& kind) {
+  return metrics.GetCounter("tls_handshakes_total", "TLS connections that this node has accepted.",
+                            {{"kind", kind}});
+}
+
 }  // namespace
 
 NodeMonitor::Sampler::Sampler(const NodeContext& node)
@@ -52,6 +57,8 @@ NodeMonitor::Sampler::Sampler(const NodeContext& node)
       disk_available_bytes(
           node.metrics.GetGauge("disk_available_bytes", "Free space in the data directory.")),
       connections(node.metrics.GetGauge("connections", "Open connections to nodes and clients.")),
+      full_handshakes(GetHandshakeCounter(node.metrics, "full")),
+      resumed_handshakes(GetHandshakeCounter(node.metrics, "resumed")),
       certificate_expiry(node.metrics.GetGauge(
           "certificate_expiry_timestamp_seconds",
           "When this node's certificate or its authority expires. 0 without TLS.")),
@@ -96,6 +103,10 @@ void NodeMonitor::Sampler::TakeSample() {
       absl::c_count_if(statuses, [](const auto& status) { return !status.has_quorum; }));
   disk_available_bytes.Set(context.membership.self().load.disk_available_bytes);
   connections.Set(context.transport.GetStats().open_connections);
+  const HandshakeCounts handshakes = context.runtime.network().GetHandshakeCounts();
+  full_handshakes.Increment(static_cast<double>(handshakes.full) - full_handshakes.Value());
+  resumed_handshakes.Increment(static_cast<double>(handshakes.resumed) -
+                               resumed_handshakes.Value());
   const auto expiry_time = context.runtime.network().GetCertificateExpiry();
   certificate_expiry.Set(expiry_time ? expiry_time->time_since_epoch().count() : 0);
   const LoadSignal load = context.runtime.GetLoad();

@@ -40,6 +40,8 @@ class NodeMonitor {
     prometheus::Gauge& replicas_without_quorum;
     prometheus::Gauge& disk_available_bytes;
     prometheus::Gauge& connections;
+    prometheus::Counter& full_handshakes;
+    prometheus::Counter& resumed_handshakes;
     prometheus::Gauge& certificate_expiry;
     prometheus::Gauge& queue_delay;
     prometheus::Gauge& busy_fraction;

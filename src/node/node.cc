@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "controller/retired_state_collector.h"
 #include "lease/membership_lease.h"
+#include "node/ticket_key_exchange.h"
 #include "node_context/data_directory.h"
 #include "rollback/rollback_detector.h"
 #include "server/admission/read_admission.h"
@@ -100,6 +101,7 @@ class AssembledNode : public Node {
         MembershipLeaseOptions{.directory = directory,
                                .is_enabled = options_.uses_membership_lease,
                                .is_new_node = data_directory_.is_new()});
+    ticket_keys_ = std::make_unique<TicketKeyExchange>(runtime_, *transport_, *membership_);
     services_ = std::make_unique<NodeServices>(
         NodeContext{runtime_, metrics_, *transport_, *membership_, *lease_, *groups_,
                     *rollback_detector_, *buckets_, data_directory_, directory,
@@ -201,6 +203,7 @@ class AssembledNode : public Node {
   std::unique_ptr<GroupHost> groups_;
   std::unique_ptr<RollbackDetector> rollback_detector_;
   std::unique_ptr<MembershipLease> lease_;
+  std::unique_ptr<TicketKeyExchange> ticket_keys_;
   std::unique_ptr<NodeServices> services_;
 };
 

@@ -27,6 +27,7 @@ enum class MessageType : std::uint8_t {
   // 16-31: membership.
   kGossip = 16,
   kSaveNodeModes = 17,
+  kFetchTicketKeys = 18,  // node/ticket_keys.proto.
 
   // 32-47: group.
   kGroupBatch = 32,

@@ -276,6 +276,7 @@ class PooledTransport final : public Transport {
     channel.failure = Status::Ok();
     channel.connect_time = runtime_.Now();
     channel.connection = std::move(connection);
+    if (self_.node == NodeId{} && channel.outbound) channel.connection->SetTicketCache(tickets_);
     channel.connection->SetReceiverState(GetMemoryRange(channel));
     channel.connection->Start(
         [this, &channel](Slice bytes) { ReceiveFrame(channel, bytes); },
@@ -562,6 +563,7 @@ class PooledTransport final : public Transport {
   std::vector<Callback<NodeId>> disconnect_listeners_;
   Callback<const Peer&, NodeId> wrong_node_listener_;
   PeerClocks clocks_{runtime_};
+  const std::shared_ptr<TicketCache> tickets_ = std::make_shared<TicketCache>();
   ChannelPool channels_;
   DroppedConnectionDetector dropped_connections_{runtime_, channels_};
   PendingCalls pending_calls_;  // Invariant: the channel of every call is in `channels_`.

@@ -23,6 +23,20 @@ inline constexpr std::size_t kMaxUnsentBytes = std::size_t{4} << 20;
 // bounded share of each other class, in this order.
 enum class TrafficClass : std::uint8_t { kControl, kRead, kWrite, kBulk };
 
+struct SessionTicket;
+struct TicketKey;
+
+// The TLS session that one client has got from a node, and resumes with the others.
+struct TicketCache {
+  std::shared_ptr<const SessionTicket> ticket;
+};
+
+// Of the TLS connections that an event loop has accepted.
+struct HandshakeCounts {
+  std::uint64_t full = 0;
+  std::uint64_t resumed = 0;
+};
+
 // A bidirectional sequence of frames. Destruction closes it and stops its callbacks, and is
 // allowed inside them. The simulator also drops, duplicates and reorders frames, so no safety
 // property may depend on delivery.
@@ -56,6 +70,8 @@ class Connection {
   // becomes readable.
   virtual void Prefetch() const {}
   virtual void SetReceiverState(std::span<const std::byte> /*state*/) {}
+  // Call directly after Network::Connect.
+  virtual void SetTicketCache(const std::shared_ptr<TicketCache>& /*cache*/) {}
   // Returns the role in the peer's certificate, or kNode without TLS.
   virtual Role GetPeerRole() const = 0;
   // Returns the common name in the peer's certificate, or nullopt without TLS.
@@ -95,6 +111,9 @@ class Network {
   virtual std::optional<std::chrono::sys_seconds> GetCertificateExpiry() const {
     return std::nullopt;
   }
+  // Replaces the keys with which this process issues and resumes TLS session tickets.
+  virtual void SetTicketKeys(const std::vector<TicketKey>& /*keys*/) {}
+  virtual HandshakeCounts GetHandshakeCounts() const { return {}; }
   virtual bool UsesTls() const { return GetCertificateExpiry().has_value(); }
 };
 

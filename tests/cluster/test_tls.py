@@ -206,6 +206,35 @@ def test_expired_client_loses_its_open_connections(rpstore, start_cluster, tmp_p
     assert cluster.run_command("get", "library").stdout == "before\n"
 
 
+def test_client_resumes_at_every_node_until_its_certificate_expires(rpstore, start_cluster,
+                                                                    tmp_path):
+    certificates = issue_certificates(tmp_path, ["node", "admin", "writer"])
+    cluster = start_cluster(http=True, server_options=["--tls-dir", certificates["node"]],
+                            client_options=["--tls-dir", certificates["admin"]])
+    expiry_time = int(time.time()) + 15
+    issue_short_certificate(tmp_path / "ca", certificates["writer"], expiry_time, "writer")
+
+    def count_resumptions(node):
+        _, metrics = send_https_request(node, certificates["admin"], "GET", "/metrics")
+        return float(re.search(r'^rpstore_tls_handshakes_total.*"resumed"\S* (.+)', metrics,
+                               re.M)[1])
+
+    def has_every_node_resumed():
+        for node in cluster.nodes:
+            with rpstore.Client(node.address, tls_dir=certificates["writer"]) as client:
+                client.put("key", "before")
+                client.get("key")  # It connects to the other replicas.
+        return all(map(count_resumptions, cluster.nodes))
+
+    wait_until(has_every_node_resumed, "every node has resumed a session", timeout_seconds=12)
+    with rpstore.Client(cluster.nodes[0].address, tls_dir=certificates["writer"]) as client:
+        client.put("key", "before")
+        time.sleep(max(0, expiry_time + 1 - time.time()))
+        with pytest.raises(rpstore.PermissionDeniedError):
+            client.put("key", "after")
+    assert cluster.run_command("get", "key").stdout == "before\n"
+
+
 def test_leader_with_expired_certificate_fails_over_until_renewed(start_cluster, tmp_path):
     certificates = issue_certificates(tmp_path)
     cluster = start_cluster(http=True, server_options=["--tls-dir", certificates["node"]],

@@ -52,6 +52,9 @@ class TcpConnection final : public Connection {
   void SetReceiverState(MemoryRange state) override {
     stream_->set_receiver_state({GetMemoryRange(*this), state});
   }
+  void SetTicketCache(const std::shared_ptr<TicketCache>& cache) override {
+    stream_->set_ticket_cache(cache);
+  }
   Role GetPeerRole() const override { return stream_->GetPeerRole(); }
   std::optional<std::string> GetPeerName() const override { return stream_->GetPeerName(); }
   bool HasClientExpired() const override { return stream_->HasClientExpired(); }

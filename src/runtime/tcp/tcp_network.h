@@ -33,6 +33,8 @@ class TcpNetwork final : public Network {
   bool HasUnreadInput() const override { return context_.poller.HasUnreadSockets(); }
   std::size_t GetUnsentBytes() const override { return context_.unsent_bytes; }
   std::optional<std::chrono::sys_seconds> GetCertificateExpiry() const override;
+  void SetTicketKeys(const TicketKeys& keys) override { context_.tls->SetTicketKeys(keys); }
+  HandshakeCounts GetHandshakeCounts() const override { return context_.handshake_counts; }
   bool UsesTls() const override { return context_.tls != nullptr; }
 
   // Call once the event loop will not run again.

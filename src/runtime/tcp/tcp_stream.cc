@@ -210,7 +210,8 @@ SocketPoller::ReadResult TcpStream::HandleReadable() {
 // Each side's preamble leaves with its first flight.
 void TcpStream::StartHandshake() {
   handshake_ = std::make_shared<Handshake>();
-  handshake_->session = std::make_unique<TlsSession>(context_.tls, accepted_);
+  handshake_->session =
+      std::make_unique<TlsSession>(context_.tls, accepted_, std::move(ticket_cache_));
   if (accepted_) return;
   SetKeepAliveIdleTime(descriptor_, kHandshakeKeepAliveIdleSeconds);
   StartHandshakeStep({}, 0);
@@ -260,6 +261,8 @@ void TcpStream::FinishHandshakeStep(std::size_t unread_bytes, TimePoint start_ti
     tls_ = std::move(std::exchange(handshake_, nullptr)->session);
     tls_->SetCiphertextWriter([this](std::string_view bytes) { socket_queue_.AppendCopy(bytes); });
     has_waited_for_handshake_ = accepted_;
+    HandshakeCounts& counts = context_.handshake_counts;
+    if (accepted_) ++(tls_->IsResumed() ? counts.resumed : counts.full);
     if (!accepted_) {
       SetKeepAliveIdleTime(descriptor_, kKeepAliveIdleSeconds);
     } else if (std::chrono::steady_clock::now() - start_time >= StallDetector::kMinStall) {

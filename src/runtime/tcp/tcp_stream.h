@@ -48,6 +48,7 @@ struct TcpContext {
   std::size_t unsent_bytes = 0;                    // Of all accepted connections.
   TimePoint arrival_time;                          // Of the bytes that were read last.
   Duration arrival_uncertainty{};
+  HandshakeCounts handshake_counts;
   bool has_node_certificate_expired = false;
   NameResolver resolver{reactor};
   SocketPoller poller{reactor};
@@ -78,6 +79,7 @@ class TcpStream final : public SocketPoller::Socket,
 
   void Prefetch() const;
   void set_receiver_state(const ReceiverState& state) { receiver_state_ = state; }
+  void set_ticket_cache(std::shared_ptr<TicketCache> cache) { ticket_cache_ = std::move(cache); }
 
   std::size_t GetQueuedBytes() const { return plaintext_queue_.size() + socket_queue_.size(); }
   bool IsReceivingFrame() const;
@@ -154,8 +156,9 @@ class TcpStream final : public SocketPoller::Socket,
 
   // In `incomplete_frame_streams`, while `incomplete_frame_bytes_` is not 0.
   std::list<TcpStream*>::iterator incomplete_frame_position_;
-  SendQueue plaintext_queue_;             // Awaits encryption. Unused without TLS.
-  std::shared_ptr<Handshake> handshake_;  // Null unless one is in progress.
+  SendQueue plaintext_queue_;                  // Awaits encryption. Unused without TLS.
+  std::shared_ptr<Handshake> handshake_;       // Null unless one is in progress.
+  std::shared_ptr<TicketCache> ticket_cache_;  // May be null.
   bool is_handshake_step_pending_ = false;
   bool has_finished_handshake_step_ = false;
 

@@ -27,8 +27,6 @@ void ConfigurePolicy(SSL_CTX* context) {
   X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
   // Both sides already have the authority's certificate, so it is not sent.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context, 0);
 }
 
 // Returns a string that changes whenever a file of `directory` is written or replaced.
@@ -95,6 +93,7 @@ Result<Credentials> LoadCredentials(const std::string& directory) {
   if (SSL_CTX_load_verify_file(context, authority_path.c_str()) != 1) {
     return make_error(authority_path, TakeOpenSslError());
   }
+  ConfigureTickets(context);
   if (SSL_CTX_use_certificate_chain_file(context, certificate_path.c_str()) != 1 ||
       SSL_CTX_build_cert_chain(
           context, SSL_BUILD_CHAIN_FLAG_UNTRUSTED | SSL_BUILD_CHAIN_FLAG_NO_ROOT) != 1) {
@@ -139,6 +138,20 @@ std::chrono::sys_seconds TlsContext::GetExpiryTime() const {
   const std::lock_guard lock(mutex_);
   ReloadChangedFiles();
   return expiry_time_;
+}
+
+void TlsContext::SetTicketKeys(TicketKeys keys) const {
+  const OpenSslGuard guard;
+  const std::lock_guard lock(mutex_);
+  ticket_keys_ = std::move(keys);
+}
+
+TicketKeys TlsContext::ListTicketKeys() const {
+  const OpenSslGuard guard;
+  const std::lock_guard lock(mutex_);
+  const auto now = std::chrono::steady_clock::now();
+  std::erase_if(ticket_keys_, [now](const TicketKey& key) { return key.expiry_time <= now; });
+  return HasExpired(expiry_time_) ? TicketKeys() : ticket_keys_;
 }
 
 void TlsContext::ReloadChangedFiles() const {

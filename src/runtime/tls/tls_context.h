@@ -10,6 +10,7 @@
 
 #include "rpstore/status.h"
 #include "runtime/role.h"
+#include "runtime/tls/session_tickets.h"
 
 namespace rpstore {
 
@@ -32,6 +33,10 @@ class TlsContext {
   // Returns when this side's certificate or its authority expires. Reloads like
   // AcquireNativeHandle.
   std::chrono::sys_seconds GetExpiryTime() const;
+  void SetTicketKeys(TicketKeys keys) const;
+  // Returns the keys that have not expired, and none if this side's certificate has. Its clients
+  // would not notice that in a resumed session.
+  TicketKeys ListTicketKeys() const;
   // The role in this side's own certificate.
   Role role() const { return role_; }
 
@@ -43,6 +48,7 @@ class TlsContext {
   mutable std::mutex mutex_;  // Guards the members below.
   mutable std::shared_ptr<SSL_CTX> context_;
   mutable std::chrono::sys_seconds expiry_time_;
+  mutable TicketKeys ticket_keys_;
   mutable std::string loaded_version_;
   mutable std::string refused_version_;
   mutable std::chrono::steady_clock::time_point next_check_time_;

@@ -50,6 +50,13 @@ const BIO_METHOD* TlsSession::GetBioMethod() {
   return method;
 }
 
+TlsSession::TlsSession(std::shared_ptr<const TlsContext> context, bool is_server,
+                       std::shared_ptr<TicketCache> tickets)
+    : context_(std::move(context)),
+      is_server_(is_server),
+      tickets_(std::move(tickets)),
+      offered_ticket_(tickets_ ? tickets_->ticket : nullptr) {}
+
 void TlsSession::CreateNativeSession() {
   ssl_.reset(SSL_new(context_->AcquireNativeHandle().get()), FreeWithGuard<SSL_free, SSL>);
   // An application that has used OpenSSL before loading this library shuts it down at exit.
@@ -61,6 +68,9 @@ void TlsSession::CreateNativeSession() {
   (is_server_ ? SSL_set_accept_state : SSL_set_connect_state)(ssl_.get());
   // The call fails, and the system's list stays, if a group is missing, as in FIPS mode.
   if (!is_server_) SSL_set1_groups_list(ssl_.get(), kOfferedGroups);
+  if (offered_ticket_) OfferTicket(ssl_.get(), *std::exchange(offered_ticket_, nullptr));
+  if (is_server_) ticket_keys_ = context_->ListTicketKeys();
+  if (!ticket_keys_.empty()) AttachTicketKeys(ssl_.get(), ticket_keys_);
 }
 
 Status TlsSession::AdvanceHandshake(std::string& input, std::string& output) {
@@ -91,19 +101,42 @@ Status TlsSession::RunHandshake() {
         is_peer_unavailable ? StatusCode::kUnavailable : StatusCode::kPermissionDenied,
         "TLS handshake failed: {}", reason);
   }
-  const std::optional<Role> role = GetCertificateRole(SSL_get0_peer_certificate(ssl_.get()));
+  Status status = IdentifyPeer();
+  ticket_keys_ = TicketKeys();
+  return status;
+}
+
+// A client's resumed session has the certificate of the node that issued the ticket.
+Status TlsSession::IdentifyPeer() {
+  if (is_server_ && IsResumed()) {
+    std::optional<ClientIdentity> identity = GetResumedIdentity(ssl_.get());
+    if (!identity) return {StatusCode::kPermissionDenied, "the client's ticket names no role"};
+    peer_role_ = identity->role;
+    client_expiry_time_ = identity->expiry_time;
+    peer_name_ = std::move(identity->name);
+    return Status::Ok();
+  }
+  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  const std::optional<Role> role = GetCertificateRole(certificate);
   if (!role) return {StatusCode::kPermissionDenied, "the peer's certificate names no role"};
   if (!is_server_ && role != Role::kNode) {
     return {StatusCode::kPermissionDenied, "the server's certificate does not have the role node"};
   }
   peer_role_ = role;
-  if (role != Role::kNode) client_expiry_time_ = GetPeerExpiryTime(ssl_.get());
+  peer_name_ = GetCertificateName(certificate);
+  if (role == Role::kNode) return Status::Ok();
+  client_expiry_time_ = GetPeerExpiryTime(ssl_.get());
+  if (!ticket_keys_.empty()) IssueTicket(ssl_.get(), {*role, *client_expiry_time_, peer_name_});
   return Status::Ok();
 }
 
-std::string TlsSession::GetPeerName() const {
-  const OpenSslGuard guard;
-  return GetCertificateName(SSL_get0_peer_certificate(ssl_.get()));
+bool TlsSession::IsResumed() const { return SSL_session_reused(ssl_.get()) == 1; }
+
+// A ticket precedes the server's first plaintext.
+void TlsSession::StoreReceivedTicket() {
+  const std::shared_ptr<TicketCache> tickets = std::exchange(tickets_, nullptr);
+  if (!tickets) return;
+  if (auto ticket = CopyReceivedTicket(ssl_.get())) tickets->ticket = std::move(ticket);
 }
 
 Result<std::size_t> TlsSession::Decrypt(std::span<char> buffer) {
@@ -111,7 +144,7 @@ Result<std::size_t> TlsSession::Decrypt(std::span<char> buffer) {
   const OpenSslGuard guard;
   ERR_clear_error();
   if (std::size_t count = 0; SSL_read_ex(ssl_.get(), buffer.data(), buffer.size(), &count) == 1) {
-    received_plaintext_ = true;
+    if (!std::exchange(received_plaintext_, true)) StoreReceivedTicket();
     return count;
   }
   if (SSL_get_error(ssl_.get(), 0) == SSL_ERROR_WANT_READ) return 0;

@@ -7,9 +7,10 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "base/callback.h"
+#include "runtime/network.h"
+#include "runtime/tls/session_tickets.h"
 #include "runtime/tls/tls_context.h"
 
 namespace rpstore {
@@ -18,8 +19,10 @@ namespace rpstore {
 // without TLS. One thread at a time may use it.
 class TlsSession {
  public:
-  TlsSession(std::shared_ptr<const TlsContext> context, bool is_server)
-      : context_(std::move(context)), is_server_(is_server) {}
+  // A client resumes the session in `tickets`, which may be null, and Decrypt stores a new one
+  // there.
+  TlsSession(std::shared_ptr<const TlsContext> context, bool is_server,
+             std::shared_ptr<TicketCache> tickets = nullptr);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
@@ -46,7 +49,8 @@ class TlsSession {
   // Whether the peer has proved a certificate with a role. A server's role must be kNode.
   bool IsEstablished() const { return peer_role_.has_value(); }
   Role GetPeerRole() const { return peer_role_.value_or(Role::kReader); }
-  std::string GetPeerName() const;
+  const std::string& GetPeerName() const { return peer_name_; }
+  bool IsResumed() const;
   // Whether the peer is no node, and its certificate has expired since the handshake. A node closes
   // its own connections, unless it has renewed its certificate.
   bool HasClientExpired() const { return client_expiry_time_ && HasExpired(*client_expiry_time_); }
@@ -55,6 +59,8 @@ class TlsSession {
   static const BIO_METHOD* GetBioMethod();
   void CreateNativeSession();
   Status RunHandshake();
+  Status IdentifyPeer();
+  void StoreReceivedTicket();
 
   std::shared_ptr<SSL> ssl_;
   Callback<std::string_view> write_ciphertext_;
@@ -64,6 +70,10 @@ class TlsSession {
   bool received_plaintext_ = false;
   const std::shared_ptr<const TlsContext> context_;
   const bool is_server_;
+  std::string peer_name_;
+  std::shared_ptr<TicketCache> tickets_;
+  std::shared_ptr<const SessionTicket> offered_ticket_;  // Until the handshake starts.
+  TicketKeys ticket_keys_;                               // Of a server, during the handshake.
 };
 
 }  // namespace rpstore

@@ -12,6 +12,7 @@
 
 #include "runtime/tls/certificate_authority.h"
 #include "runtime/tls/tls_context.h"
+#include "runtime/tls/tls_session.h"
 #include "simulated_runtime/recording_endpoint.h"
 #include "unit/runtime/runtime_fixture.h"
 
@@ -198,6 +199,100 @@ TEST_F(TlsTest, HandshakeEndsIfTheServersHostFallsSilent) {
       setsockopt(socket.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
   ASSERT_TRUE(RunLoopUntil(*client_loop_, [&] { return client_.IsClosed(); }));
   EXPECT_EQ(client_.close_status->code(), StatusCode::kUnavailable);
+}
+
+class TlsResumptionTest : public TlsTest {
+ protected:
+  using ContextPointer = std::shared_ptr<const TlsContext>;
+
+  static TicketKey MakeKey() { return {GenerateTicketKey(), TimePoint::max()}; }
+
+  static ContextPointer LoadServer(const std::string& path, TicketKeys keys) {
+    ContextPointer context = TlsContext::Load(path).value();
+    context->SetTicketKeys(std::move(keys));
+    return context;
+  }
+
+  // Returns "full", "resumed" or the server's error.
+  std::string ConnectTo(const ContextPointer& context) {
+    TlsSession client(client_context_, /*is_server=*/false, tickets_);
+    server_session_.emplace(context, /*is_server=*/true);
+    std::string request;
+    std::string reply;
+    for (int flight = 0; flight < 2; ++flight) {
+      EXPECT_TRUE(client.AdvanceHandshake(reply, request).ok());
+      const Status status = server_session_->AdvanceHandshake(request, reply);
+      if (!status.ok()) return status.message();
+    }
+    server_session_->SetCiphertextWriter([&](std::string_view bytes) { reply += bytes; });
+    EXPECT_TRUE(server_session_->Encrypt("reply").ok());
+    client.SetReceivedCiphertext(reply);
+    std::array<char, 16> buffer{};
+    EXPECT_EQ(client.Decrypt(buffer).value_or(0), 5);
+    EXPECT_EQ(client.GetPeerRole(), Role::kNode);
+    return server_session_->IsResumed() ? "resumed" : "full";
+  }
+
+  const std::string node_path_ = IssueDirectory("ca", Role::kNode);
+  const std::string client_path_ = IssueDirectory("ca", Role::kInserter);
+  const TicketKey key_ = MakeKey();
+  const ContextPointer issuer_ = LoadServer(node_path_, {key_});
+  ContextPointer client_context_ = TlsContext::Load(client_path_).value();
+  const std::shared_ptr<TicketCache> tickets_ = std::make_shared<TicketCache>();
+  std::optional<TlsSession> server_session_;
+};
+
+TEST_F(TlsResumptionTest, OtherNodeResumesWithTheClientsRoleAndNameAndIssuesNoTicket) {
+  ASSERT_EQ(ConnectTo(issuer_), "full");
+  EXPECT_EQ(server_session_->GetPeerName(), "test");
+  const auto ticket = tickets_->ticket;
+  const unsigned char* ticket_bytes = nullptr;
+  std::size_t size_bytes = 0;
+  SSL_SESSION_get0_ticket(ticket->session.get(), &ticket_bytes, &size_bytes);
+  EXPECT_LT(size_bytes, 300);  // The certificate alone is larger.
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(ConnectTo(LoadServer(node_path_, {MakeKey(), key_})), "resumed");
+    EXPECT_EQ(server_session_->GetPeerRole(), Role::kInserter);
+    EXPECT_EQ(server_session_->GetPeerName(), "test");
+    EXPECT_FALSE(server_session_->HasClientExpired());
+  }
+  EXPECT_EQ(tickets_->ticket, ticket);
+}
+
+TEST_F(TlsResumptionTest, TicketNeedsItsKeyAndAnUnknownOneIsReplaced) {
+  ASSERT_EQ(ConnectTo(issuer_), "full");
+  EXPECT_EQ(ConnectTo(LoadServer(node_path_, {})), "full");
+  EXPECT_EQ(ConnectTo(LoadServer(node_path_, {{key_.bytes, TimePoint()}})), "full");
+  EXPECT_EQ(ConnectTo(issuer_), "resumed");
+  TicketKey same_name = key_;
+  same_name.bytes.back() ^= 1;
+  const ContextPointer other = LoadServer(node_path_, {same_name});
+  EXPECT_EQ(ConnectTo(other), "full");
+  EXPECT_EQ(ConnectTo(other), "resumed");
+}
+
+TEST_F(TlsResumptionTest, TicketDoesNotOutliveTheAuthorityOfItsClient) {
+  const std::string new_path = IssueDirectory("new", Role::kNode);
+  const auto append_authority = [](const std::string& from, const std::string& to) {
+    std::ofstream(to + "/ca.crt", std::ios::app) << std::ifstream(from + "/ca.crt").rdbuf();
+  };
+  append_authority(new_path, client_path_);
+  client_context_ = TlsContext::Load(client_path_).value();
+  ASSERT_EQ(ConnectTo(issuer_), "full");
+  EXPECT_THAT(ConnectTo(LoadServer(new_path, {key_})), HasSubstr("verify failed"));
+}
+
+TEST_F(TlsResumptionTest, ClientWithNewCredentialsProvesThem) {
+  ASSERT_EQ(ConnectTo(issuer_), "full");
+  client_context_ = TlsContext::Load(IssueDirectory("ca", Role::kReader)).value();
+  EXPECT_EQ(ConnectTo(issuer_), "full");
+  EXPECT_EQ(server_session_->GetPeerRole(), Role::kReader);
+}
+
+TEST_F(TlsResumptionTest, NodeGetsNoTicket) {
+  client_context_ = issuer_;
+  ASSERT_EQ(ConnectTo(issuer_), "full");
+  EXPECT_EQ(tickets_->ticket, nullptr);
 }
 
 }  // namespace
