@@ -87,6 +87,8 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 
 - [insert-path](insert-path.md): The cost of an unbatched insert.
 - [insert-cpu](insert-cpu.md): CPU time per insert, change by change.
+- [request-path](request-path.md): Allocations and cache misses of an insert.
+- [optimized-build](optimized-build.md): Profile-guided and link-time optimization.
 - [whole-load-tail](whole-load-tail.md): What the slowest inserts wait for under the full load.
 - [client-writes](client-writes.md): Retries and failover in the client, before flow control.
 - [write-deadlines](write-deadlines.md): Deadlines in the leader's clock, so that a late put overwrites nothing.

@@ -154,3 +154,42 @@ It saves 4% of the CPU time and a constant. Inserts wait longer for their round,
 refused 13,000 to 25,000 inserts in three of those four runs. In eight seeds of the fleet model's `busiest-route-small`, 45,000 inserts failed with it and 49,000 without.
 
 Two or three times the interval for closed-loop rounds showed no gain: 29 to 40 µs per unbatched insert, and a lower rate of batches.
+
+## Short rounds with CPU time to spare
+
+On a shared core a round takes about 4 ms, so the rule reached its 32 ms on a node that was half idle, and an insert took 27 ms. The interval is now at most 8 ms from when the busy fraction falls
+below 45% until it exceeds 60%. Short rounds add up to 12 points, so one threshold would oscillate. Earlier runs with a fixed 4 ms on nodes that were already 60% busy had raised the largest scans' p99 from 13-29 to 23-46 ms.
+
+`bench/full_load.py --percents 30 50` with 9 s per step, on an idle 32-core machine. f933009 / 6f1ac50a, alternately; the second also has the next section's change. Times are in ms.
+
+| Load | Insert p50 | Insert p99 | Scan p99 up to 100 records | Scan p99 of 10,001 to 40,000 | Server cores of 16 |
+|---|---|---|---|---|---|
+| 30% | 18.4, 13.4, 12.2 / 8.5, 8.5, 8.2 | 40, 35, 26 / 22, 18, 14 | 5.5, 4.1, 3.0 / 5.7, 4.2, 3.6 | 12.7, 11.0, 11.9 / 20.4, 12.4, 12.2 | 5.9, 5.6, 5.4 / 6.4, 6.4, 6.1 |
+| 50% | 30.9, 26.9, 26.3 / 13.4, 12.4, 11.7 | 52, 44, 44 / 42, 40, 38 | 8.5, 5.8, 5.5 / 6.5, 5.6, 5.4 | 22.5, 15.1, 16.7 / 15.7, 14.5, 15.4 | 7.4, 7.0, 7.1 / 8.1, 8.0, 7.5 |
+
+It costs 6 to 14% more CPU time. Scans are no slower at 50%. At 30% their p99 was higher in all three pairs, mostly by under 1.5 ms.
+
+The first version judged by the busy fraction alone. On 100 one-core VMs it then ended a run at 3,024 packets/s per server, against 2,747 before. Both figures were still falling after the cold start, so they prove little.
+But a short round there carries four inserts, and costs more packets than they do. Short rounds therefore also need 3,000 requests/s, which every node of the table's runs had on average. **Such VMs keep their insert p50 of 25 ms.**
+
+## Packets and syncs of a small server
+
+Twelve local servers with 500 inserts/s each, 1,200 `any-route` writers and rounds of 32 ms. A packet socket counted 2,145 packets per server and second, or 4.3 per insert:
+
+| Packets | Per second |
+|---|---|
+| Requests and replies | 1,004 |
+| The clients' pure acknowledgments, which no request follows in time | 522 |
+| The server's pure acknowledgments to clients | 17 |
+| Raft messages | 386 |
+| Pure acknowledgments between nodes | 114 |
+| Scans, gossip, leases and the index | About 100 |
+
+The wrong guess was that commit notifications and heartbeats could be merged: the commit index already travels with the next entry, and acknowledged entries replace heartbeats. The VMs had 6.7 packets per insert.
+By arithmetic, 0.8 of the difference are relayed batches of two requests, and 0.4 are new connections. The loss of a zone raises a survivor's packets 1.4 to 1.55 times, as it does its share of the inserts.
+
+| Change | By itself, one run each | Kept |
+|---|---|---|
+| The slower follower's batch leaves with the first round after a tick, instead of at the tick | 104 to 86 syncs per server and second, and the same packets | Yes. An uncommitted entry still leaves at the tick |
+| A longest interval of 24 or 16 ms, so that a reply precedes the kernel's delayed acknowledgment at 40 ms | At 12,000 inserts/s per node, the server's pure acknowledgments fell from 3,154/s to 977 and 716. CPU time per insert rose from 40.5 µs to 41.1 and 42.5 | No |
+| Clearing `TCP_QUICKACK` after a late reply, since the kernel then acknowledges the next request at once | Not built. If a share p of the replies is late, it saves p(1 - p) packets: an estimated 2% on the VMs | No |
