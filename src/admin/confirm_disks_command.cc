@@ -96,10 +96,13 @@ class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
       raft::Authorization& authorization = authorizations_[id];
       if (authorization.voters != decision.authorization.voters) {
         authorization = decision.authorization;
+        authorization.unix_time_s =
+            std::chrono::system_clock::to_time_t(invocation_->context.runtime.GetWallTime());
       }
       wire::AuthorizationRequest::Group message;
       message.set_group(ToInteger(id));
       message.set_highest_term(ToInteger(authorization.highest_term));
+      message.set_unix_time_s(authorization.unix_time_s);
       for (const raft::ReplicaId& voter : authorization.voters) {
         wire::RaftReplicaId& encoded = *message.add_voters();
         encoded.set_node(ToInteger(voter.node));

@@ -71,7 +71,8 @@ Status RestartConfirmer::AuthorizeReplicas(const wire::AuthorizationRequest& req
   }
   Status result;
   for (const wire::AuthorizationRequest::Group& group : request.groups()) {
-    raft::Authorization authorization{Term{group.highest_term()}};
+    raft::Authorization authorization{.highest_term = Term{group.highest_term()},
+                                      .unix_time_s = group.unix_time_s()};
     for (const wire::RaftReplicaId& voter : group.voters()) {
       authorization.voters.push_back({NodeId{voter.node()}, Incarnation{voter.incarnation()}});
     }

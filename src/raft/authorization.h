@@ -20,9 +20,15 @@ constexpr bool IsAuthorizedTerm(Term term) { return (ToInteger(term) & kAuthoriz
 struct Authorization {
   Term highest_term{};  // Of all replicas and routes that the operator's command saw.
   std::vector<ReplicaId> voters;
+  // When the command ran. Voters with an undetected old disk may have forgotten an earlier
+  // authorization, and start its generation again. The time keeps them from reusing its terms for
+  // other entries, and makes theirs the higher ones. It is irrelevant if no disk is old.
+  std::uint64_t unix_time_s = 0;
 
   Term GetStartTerm() const {
-    return Term{ToInteger(GetNextGenerationTerm(highest_term)) | kAuthorizedTermBit};
+    // The remaining half of the authorized terms is left for elections.
+    const std::uint64_t offset = unix_time_s % (kAuthorizedTermBit / 2);
+    return Term{ToInteger(GetNextGenerationTerm(highest_term)) | kAuthorizedTermBit | offset};
   }
 };
 

@@ -1,5 +1,6 @@
 """`node confirm-disks` after a power loss, from which one machine does not return."""
 
+import contextlib
 import json
 import shutil
 import time
@@ -12,15 +13,17 @@ def cut_power(cluster: Cluster) -> None:
     for node in cluster.get_started_nodes():
         node.kill()
     for node in cluster.nodes:
-        node.delete_witness()
+        with contextlib.suppress(FileNotFoundError):  # It has been off since the last power loss.
+            node.delete_witness()
 
 
 def start_all_but(cluster: Cluster, absent: Node) -> None:
     for node in cluster.nodes:
         if node is not absent:
             node.start()
-    wait_until(lambda: '"nodes_up":3' in cluster.run_command("status", "--json",
-                                                             check=False).stdout, "three nodes run")
+    expected = f'"nodes_up":{len(cluster.nodes) - 1}'
+    wait_until(lambda: expected in cluster.run_command("status", "--json", check=False).stdout,
+               "all other nodes run")
 
 
 def test_groups_resume_unless_a_disk_is_an_old_copy(start_cluster: Callable[..., Cluster]) -> None:
@@ -54,3 +57,30 @@ def test_groups_resume_unless_a_disk_is_an_old_copy(start_cluster: Callable[...,
     assert cluster.run_command("get", "key", "--timeout", "1s", check=False).returncode == 3
     absent.start()
     assert cluster.run_command("get", "key", "--timeout", "30s").stdout == "new\n"
+
+
+def test_replicas_converge_if_a_disk_predates_an_earlier_confirmation(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(3)
+    restored, first_absent, second_absent = cluster.nodes
+
+    def confirm_and_write(absent: Node, key: str) -> None:
+        start_all_but(cluster, absent)
+        cluster.run_command("node", "confirm-disks")
+        for index in range(5):
+            cluster.run_command("put", f"{key}{index}", "value")
+
+    cluster.wait_until_healthy()
+    cut_power(cluster)
+    old_directory = shutil.copytree(restored.data_directory, cluster.directory / "old")
+    confirm_and_write(first_absent, "earlier")
+    cut_power(cluster)
+    restored.wipe_disk()
+    old_directory.rename(restored.data_directory)
+    confirm_and_write(second_absent, "later")  # No running node has seen the first confirmation.
+
+    second_absent.start()
+    wait_until(lambda: cluster.get_status()["retained_copies"], "the late node retains its writes")
+    cluster.wait_until_healthy()
+    cluster.run_command("verify")
+    assert cluster.run_command("get", "later0").stdout == "value\n"

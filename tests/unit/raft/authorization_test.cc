@@ -59,6 +59,18 @@ TEST_F(AuthorizationTest, MajorityIsVerifiedInANewGenerationWithoutAForcedEntry)
   EXPECT_TRUE(GetRaft(kA).verified());
 }
 
+TEST(AuthorizedTermTest, GrowsWithTheTimeAndLeavesTermsForElections) {
+  const auto get_start_term = [](std::uint64_t unix_time_s) {
+    return Authorization{.highest_term = Term{7}, .unix_time_s = unix_time_s}.GetStartTerm();
+  };
+  EXPECT_EQ(get_start_term(1'800'000'060), get_start_term(1'800'000'000) + 60);
+  for (const std::uint64_t unix_time_s : {std::uint64_t{0}, kAuthorizedTermBit - 1, UINT64_MAX}) {
+    const Term term = get_start_term(unix_time_s);
+    EXPECT_TRUE(IsAuthorizedTerm(term));
+    EXPECT_EQ(GetGeneration(term + 1'000'000'000), 1);
+  }
+}
+
 TEST_F(AuthorizationTest, OneVoterIsNoQuorum) {
   RebootWithout({kA});
   Authorize({kB});
