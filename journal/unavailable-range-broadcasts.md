@@ -18,7 +18,18 @@ are those before a node joins, fails or returns. A holder that may not broadcast
 On 100 processes under 3,840 inserts a second, with 18 of 200 groups unavailable after the reboot, successive 10 s windows from the start of the load had 22, 4.8, 1.1, 0.1 and 0.1 broadcasts a second (one run).
 **So the target of under one a second holds only after about 30 s.** The first broadcasts of each holder and page take that long to pass.
 
-That run shared four cores with its load generator, and its insert p50 was 2 s, against 13 ms before the reboot. The cause was not traced. The earlier build was saturated there even without a fault, so it gave no comparison.
+That run shared four cores with its load generator, and its insert p50 was 2 s, against 13 ms before the reboot. Later runs point to the generator, whose writers share one thread at a lower priority than the servers.
+On a busy host, 100 processes had a p50 of 1.9 s and `I/O thread busy` errors *without* any fault, while scans took 6 ms. Retries for unavailable ranges bring that thread closer to its limit.
+On four cores, with 60 processes, 1,920 inserts a second and 12 of 120 groups unavailable (failed inserts count as slowest):
+
+| Run | Writers' thread running, and waiting for a core: before | After the reboot | Insert p50: before | After |
+|---|---|---|---|---|
+| 1, at the lower priority after the reboot | 16% + 52% | 26% + 72% | 11.7 ms | 38.4 ms |
+| 2 | 16% + 63% | 26% + 52% | 11.2 ms | 8.7 ms |
+| 3, as 1 | 18% + 47% | 22% + 47% | 9.8 ms | 4.3 ms |
+| 4 | 19% + 36% | 25% + 31% | 4.4 ms | 2.9 ms |
+
+So the p50 rose only where the thread was saturated. The retries also raised the servers' CPU time by 10 to 40%. All four had under 0.5 broadcasts a second from 16 s after the restart.
 In the simulator, whose CPUs are not a limit, a client's writes to available ranges took at most 2 ms while a third of its writes went to unavailable ones.
 
 A first version answered a refused broadcast without the reply's `broadcast` flag. Shared look-ups take that flag as final, so they ran all their rounds and failed the waiters for other keys. An existing test found it.

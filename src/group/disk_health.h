@@ -19,6 +19,8 @@ class DiskHealth {
   // Call when the files of a snapshot have been written and verified.
   void OnSnapshotStored() { recorded_fault_ticks_ = 0; }
 
+  // Returns whether a timeout runs, so that no call of Update may be skipped.
+  bool IsCountingTicks() const { return error_ticks_ > 0 || recorded_fault_ticks_ > 0; }
   // Returns whether an operation has been failing or hanging for at least a second.
   bool IsFailing() const;
   // Returns the current fault or a recently recorded one, or an empty string.

@@ -283,6 +283,7 @@ class RaftGroupHost final : public GroupHost {
     }
     for (const auto& entry : active_slots_) entry.second->Tick();
     context_.disk_health.Update(CheckDisk());
+    if (context_.disk_health.IsCountingTicks()) context_.ticks.RecordActivity();
     std::erase_if(context_.stalled_learner_ticks, [this](const auto& entry) {
       return context_.tick_count - entry.second >= kStalledLearnerTicks;
     });

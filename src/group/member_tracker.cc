@@ -87,6 +87,7 @@ void MemberTracker::CountStallTicks() {
       stall.tick_count = 0;
     } else {
       ++stall.tick_count;
+      context_.ticks.RecordActivity();  // Skipped ticks would not be counted.
     }
   }
 }

@@ -80,6 +80,35 @@ TEST(IdleGroupTest, SkippedTicksDelayNeitherAnElectionNorAResignation) {
   }
 }
 
+class ImpairedIdleMemberTest : public GroupFixture {
+ protected:
+  void SetUp() override {
+    GroupFixture::SetUp();
+    b.machine->Crash();
+    b.open_hangs = true;
+    StartNode(b);
+    world.RunFor(60s);
+  }
+};
+
+// The controller compares this time with `replace-after`.
+TEST_F(ImpairedIdleMemberTest, StallTimeIncludesEveryTick) {
+  const std::vector<MemberStatus> members = WaitForLeader().FindReplica()->GetStatus().members;
+  const auto member =
+      std::ranges::find(members, b.peer.id, [](const auto& status) { return status.peer.id; });
+  ASSERT_NE(member, members.end());
+  EXPECT_NEAR(member->stall_time / 1s, 60, 2);
+}
+
+TEST_F(ImpairedIdleMemberTest, RecordedDiskFaultExpiresAfterTenMinutes) {
+  ASSERT_TRUE(ReplaceMember(b, d));
+  ASSERT_TRUE(world.RunUntil([&] { return b.FindReplica() == nullptr; }));
+  world.RunFor(590s);
+  EXPECT_NE(b.host->DescribeDiskFault(), "");
+  world.RunFor(20s);
+  EXPECT_EQ(b.host->DescribeDiskFault(), "");
+}
+
 TEST(IdleGroupTest, HeartbeatsKeepTheirPeriodAndTheLeader) {
   ToyCluster cluster;
   ASSERT_TRUE(cluster.FoundGroup().ok());
