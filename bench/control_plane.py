@@ -17,6 +17,7 @@ import random
 import statistics
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
@@ -79,15 +80,18 @@ class ControlPlaneBenchmark:
 
     def _measure_status(self) -> str:
         durations = []
-        false_alarm_count = 0
+        false_alarms = []
         with self._run_load(), self._stall_nodes():
             for _ in range(self._options.calls):
                 start_time = time.monotonic()
                 status = self._cluster.get_status()
                 durations.append(time.monotonic() - start_time)
-                false_alarm_count += bool(status["unavailable_ranges"])
+                if status["unavailable_ranges"]:
+                    false_alarms.append(Counter(group["state"] for group in status["group_details"]
+                                                if not group["available"]))
                 time.sleep(max(0, 1 - durations[-1]))
-        return f"{format_durations(durations)}; {false_alarm_count} reported an unavailable range"
+        return (f"{format_durations(durations)}; {len(false_alarms)} reported an unavailable "
+                f"range; their groups by state: {dict(sum(false_alarms, Counter[str]()))}")
 
     def _measure_retention(self) -> str:
         with self._run_load():
