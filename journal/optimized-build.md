@@ -29,3 +29,14 @@ The training runs five nodes with 4 MiB buckets, without and with TLS: a preload
 | Server, batched | 8.7, 8.2, 8.7 | 8.1, 7.8, 10.9 | 8.3, 8.1, 8.0 |
 
 One build varies by 20%, so these resolve no gain.
+
+At 94e7655c the three builds therefore ran at the same time on the same cores, three times for 22 s, with 10 client cores. Each then costs more than it would alone.
+
+| | 0.6.0 | Release | Optimized | Optimized against release | Against 0.6.0, median | Target |
+|---|---|---|---|---|---|---|
+| Server, unbatched | 48.0, 46.1, 43.0 | 48.4, 50.0, 43.1 | 44.6, 45.5, 42.5 | -8, -9, -1% | 0.99 | 0.7 |
+| Client, unbatched | 108, 106, 100 | 108, 115, 102 | 100, 104, 96 | -8, -10, -6% | 0.96 | 0.65 |
+| Server, batched | 9.4, 10.6, 9.9 | 10.0, 10.5, 10.5 | 9.4, 9.9, 9.6 | -6, -6, -9% | 0.97 | 0.55 |
+
+The optimization gains about 7%, less than the prototype, and little more than the release build has lost since 0.6.0.
+In the third batched run, the optimized build had 161 failed inserts and a p99 of 4.1 s, against about 1 s for the other two. The cause was not examined.
