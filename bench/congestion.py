@@ -19,7 +19,7 @@ from harness.script import create_run_directory, make_parser
 from harness.timeline import SCAN_CLASSES, Histogram
 
 ZONE_COUNT = 3
-FAULTS = ("none", "cpu", "link", "zone-kill", "zone-pause", "zone-cut-off")
+FAULTS = ("none", "cpu", "link", "zone-kill", "zone-pause", "zone-cut-off", "quorum-loss")
 
 
 def parse_options() -> argparse.Namespace:
@@ -108,9 +108,10 @@ class CongestionRun:
         measurements = report["measurements"]
         for name, message in measurements["error_examples"].items():
             print(f"{name}: {measurements['counters'][name]}, such as: {message}")
-        failed_count = Histogram(measurements["timeline"], "insert").error_count
+        inserts = Histogram(measurements["timeline"], "insert")
         connect_count = self._samples[-1]["ActiveOpens"] - self._samples[0]["ActiveOpens"]
-        print(f"{failed_count} failed inserts, {connect_count} connection attempts")
+        print(f"{inserts.error_count} failed inserts, {connect_count} connection attempts,"
+              f" longest write {inserts.max_ms:.0f} ms")
 
     def _get_report_path(self, step: str, index: int) -> Path:
         return self._cluster.directory / f"{step}{index}.json"
@@ -144,6 +145,8 @@ class CongestionRun:
     def _inject_fault(self) -> Iterator[None]:
         options, nodes = self._options, self._cluster.nodes
         zone = nodes[::ZONE_COUNT]
+        if options.fault == "quorum-loss":
+            zone += nodes[1::ZONE_COUNT]
         if options.fault == "cpu":
             processes = [Process(["sh", "-c", "while :; do :; done"], Path(os.devnull), [cpu])
                          for cpu in self._writer_cpus * options.busy_processes]
@@ -151,9 +154,9 @@ class CongestionRun:
             for process in processes:
                 process.kill()
         elif options.fault == "link":
-            self._network.limit_egress(CLIENTS, options.link_mbit, options.queue_ms)
+            self._network.limit_uplink(CLIENTS, options.link_mbit, options.queue_ms)
             yield
-            self._network.remove_egress_limit(CLIENTS)
+            self._network.remove_uplink_limit(CLIENTS)
         elif options.fault == "zone-cut-off":
             self._network.partition([node.index for node in zone],
                                     [CLIENTS, *(node.index for node in nodes if node not in zone)])

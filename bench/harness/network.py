@@ -99,14 +99,23 @@ class NamespaceNetwork:
         """Limits the rate at which a node receives, and with `limit_egress` also sends."""
         self._limit_device(CLIENTS, f"node{host}", megabits_per_second, queue_ms)
         if limit_egress:
-            self.limit_egress(host, megabits_per_second, queue_ms)
+            self._limit_device(host, "eth0", megabits_per_second, queue_ms)
 
-    def limit_egress(self, host: int, megabits_per_second: int, queue_ms: int) -> None:
-        """Limits the rate at which `host`, which may be CLIENTS, sends."""
-        self._limit_device(host, "eth0", megabits_per_second, queue_ms)
+    def limit_uplink(self, host: int, megabits_per_second: int, queue_ms: int) -> None:
+        """Limits the rate at which `host`, which may be CLIENTS, sends.
 
-    def remove_egress_limit(self, host: int) -> None:
-        self._run_batch("tc", host, ["qdisc del dev eth0 root"])
+        As at a switch, and unlike at the host's own device, its TCP is not told of a drop.
+        """
+        self._run_ip(host, ["link add name uplink up type ifb"])
+        self._limit_device(host, "uplink", megabits_per_second, queue_ms)
+        self._run_batch("tc", host, [
+            "qdisc add dev eth0 clsact",
+            "filter add dev eth0 egress u32 match u32 0 0"
+            " action mirred egress redirect dev uplink"])
+
+    def remove_uplink_limit(self, host: int) -> None:
+        self._run_batch("tc", host, ["qdisc del dev eth0 clsact"])
+        self._run_ip(host, ["link del dev uplink"])
 
     def close(self) -> None:
         for holder in self._holders.values():
