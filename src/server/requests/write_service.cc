@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <utility>
+
 #include "base/error.h"
 #include "base/prefetch.h"
 #include "lease/membership_lease.h"
@@ -92,7 +94,7 @@ void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, Time
       admission_.DeclineWrite(request_.client_id(), size_bytes);
     wire::WriteReply refusal;
     SetRefusal(request_, context_.lease.MakeRefusal(), refusal);
-    return SendReply(std::move(target), refusal);
+    return SendReply(target, refusal);
   }
   ActiveWrite& write = active_writes_.AcquireObject();
   write.admitted = {group.replica().group(),
@@ -142,12 +144,12 @@ void WriteService::FinishWrite(ActiveWrite& write, wire::WriteReply& reply) {
     relay_selector_.RecordRequest(admitted.group, admitted.client_id, write.origin, now, latency,
                                   reply);
   }
-  SendReply(std::move(write.target), reply);
+  SendReply(std::exchange(write.target, {}), reply);
   latency_.Observe(std::chrono::duration<double>(latency).count());
   active_writes_.ReleaseObject(write);
 }
 
-void WriteService::SendReply(ReplyTarget target, const wire::WriteReply& reply) {
+void WriteService::SendReply(const ReplyTarget& target, const wire::WriteReply& reply) {
   if (!target.batch) return context_.transport.DeferReply(target.token, reply);
   *target.batch->message.mutable_replies(target.index) = reply;
   if (--target.batch->unanswered_count > 0) return;
@@ -251,7 +253,7 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
                    {incoming.sender, request_.is_closed_loop(), relayed_writes_.busy_percent()},
                    std::move(target));
     } else {
-      SendReply(std::move(target), DeclineRelayedWrite(group));
+      SendReply(target, DeclineRelayedWrite(group));
     }
   }
 }

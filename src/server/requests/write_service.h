@@ -62,7 +62,7 @@ class WriteService {
   void CompleteReply(ActiveWrite& write, wire::WriteReply& reply);
   // Assigns relays, sends `reply` and releases `write`.
   void FinishWrite(ActiveWrite& write, wire::WriteReply& reply);
-  void SendReply(ReplyTarget target, const wire::WriteReply& reply);
+  void SendReply(const ReplyTarget& target, const wire::WriteReply& reply);
   // Answers `request_` if this node does not lead `owner` (which may be null), or has been elected
   // but has not applied its log yet.
   wire::WriteReply DeclineRelayedWrite(BucketGroup* owner);
