@@ -42,6 +42,19 @@ The [fleet model](fleet-model.md#contended-hosts)'s `contended-small`: 24 server
 | Insert p50, ms | 25; 27; 27 | 31; 32; 32 |
 | p99 of scans of 10,001 to 40,000 records, ms | 48; 71; 49 | 80; 68; 83 |
 
+The last two rows are the price. Less even groups more often exceed the rate at which they get relays, so 36 to 46% of the writes were relayed instead of 16 to 24%.
+
+Failed inserts did not change beyond the difference between seeds: 1,206, 64 and 204 against 555, 0 and 699 in `cold-start-small`, and 0, 0 and 22,310 against 0, 0 and 35,105 in `overload-small`. `bulk-load` stored the same rate within 1%.
+
+100 real servers, in 80 s that begin during the recovery from a cold start, one run each. The later build also has other changes, of which refreshing readers' images lowers the forwards too.
+
+| | Before | After |
+|---|---|---|
+| Elections; leadership transfers; handoffs | 18; 107; 239 | 0; 7; 99 |
+| Scans with a forward | 4.6% | 0.28% |
+
+No range moved in the last 20 s, once the median server was under 60% busy.
+
 Twenty processes that grew to 280 MiB at 20,000 inserts/s (`bench/placement.py`, one run each, side by side) ended with a data max/mean of 1.22 before and 1.18 after. They moved 0.10 and 0.14 bytes per byte.
 
 ## What failed
@@ -65,3 +78,14 @@ old rules on the same machines, but no leadership left a server with 48 to 62% s
 |---|---|---|
 | Every follower had stalled during the overload, or was briefly congested, and so was refused | 52 transfers followed at once when a zone restarted with empty records | A congested leader ignores past stalls and the first second of congestion |
 | Every node had been congested for a minute, so any that recovered later than the mean counted as a slow machine | Load transfers rose from 5 to 41 per 10 s during the recovery | The time counts only while a node is busier than the mean |
+
+**A lower hot load for a congested leader.** On real servers, the busiest tail spread only 25 s after a cold start, since its saturated leader completed too few writes to count as hot. We let a tail spread at a quarter
+of the hot load once its leader had been overloaded for 3 s. It made almost three times as many spreads for no clear gain, and was dropped. `busiest-route-small --duration 16 --warmup 0`, seeds 1 to 6:
+
+| Rule | Failed inserts | Spreads |
+|---|---|---|
+| Load transfers without congestion, as in 0.6.0 | 1,752; 19,795; 0; 90,125; 0; 40,777 | 17 |
+| **Kept** | 0; 3,000; 0; 86,755; 0; 0 | 20 |
+| The lower hot load | 0; 2,583; 0; 87,236; 5,191; 0 | 57 |
+
+Seed 4 had no failure on an earlier build, under either of the first two rules. We have not found which change it depends on.
