@@ -1,5 +1,7 @@
 // Writes valid inputs for each fuzzer NAME into DIRECTORY/NAME. Usage: write_fuzz_corpus DIRECTORY
 
+#include <absl/strings/str_join.h>
+
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -57,6 +59,16 @@ void AddWalBatch(Corpus& corpus) {
   corpus.emplace("wal", batch.Encode(/*file_id=*/1, /*offset=*/0).substr(0, 2 * kWalSectorBytes));
 }
 
+// The order of the texts is that of kFilePaths in cgroup_fuzzer.cc.
+void AddCgroupFiles(Corpus& corpus) {
+  for (const char* groups : {"0::/a/b\n", "4:memory:/docker/1\n3:cpu,cpuacct:/docker/1\n"}) {
+    corpus.emplace("cgroup", absl::StrJoin({groups, "50000 100000", "nr_periods 9\nnr_throttled 5",
+                                            "max", "max 100000", "3000", "50000", "100000",
+                                            "1073741824", "nr_throttled 7"},
+                                           std::string(1, '\0')));
+  }
+}
+
 }  // namespace
 }  // namespace rpstore
 
@@ -64,6 +76,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   RP_CHECK(argc == 2);
   rpstore::Corpus corpus;
   rpstore::AddBlocks(corpus);
+  rpstore::AddCgroupFiles(corpus);
   rpstore::AddFrame(corpus);
   rpstore::AddWalBatch(corpus);
   corpus.emplace("segment_parity", rpstore::storage::EncodeSegmentBytes(std::string(2000, 'x')));
