@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "simulation/harness/route_load.h"
 
 namespace rpstore {
@@ -11,9 +13,21 @@ constexpr Duration kRetention = 20s;
 
 using ResourceUsage = std::map<std::string, double>;
 
+std::size_t CountReplicasWithBuckets(const SimCluster& cluster) {
+  std::size_t count = 0;
+  for (const Node* node : cluster.ListRunningNodes()) {
+    count += std::ranges::count_if(node->context().buckets.groups(), [](const BucketGroup* group) {
+      return group->GetBucketCount() > 0;
+    });
+  }
+  return count;
+}
+
 // Adds the cluster's usage in each second of `period_count` retention periods.
 // A client may fetch the index for the first time at any moment, which is one step and no growth.
 // `fetched_entry_count` is set to that step, and is not counted.
+// The first group may also divide its range at any moment. Each replica that then has a bucket has
+// a deduplication entry for the client, so those bytes are counted per replica.
 ResourceUsage AccumulateUsage(SimCluster& cluster, const SimClient& client, int period_count,
                               double& fetched_entry_count) {
   const auto count_entries = [&] {
@@ -32,7 +46,9 @@ ResourceUsage AccumulateUsage(SimCluster& cluster, const SimClient& client, int 
     for (std::size_t index = 0; index < cluster.node_count(); ++index) {
       usage["disk_bytes"] += cluster.machine(index).disk().GetUsedBytes();
       for (const auto& family : cluster.node(index)->context().metrics.registry().Collect()) {
-        usage[family.name] += family.metric.at(0).gauge.value;
+        const bool is_per_replica = family.name == "rpstore_deduplication_bytes";
+        usage[family.name] += family.metric.at(0).gauge.value /
+                              (is_per_replica ? CountReplicasWithBuckets(cluster) : 1);
       }
     }
   }
