@@ -10,4 +10,7 @@
 refusing erasures for a log's sake would be a smaller form of the same outage. spdlog's asynchronous logger was not used, because its flush does not wait, and a node exits directly after a critical line.
 `O_NONBLOCK` would also change the pipe for every other process that shares it.
 
-**Tests.** `test_nodes_serve_and_stop_while_their_log_pipe_is_full`, `QueuedLogSinkTest`.
+A failed `RP_CHECK` prints directly, so its thread blocked before `abort`, and the other event loops of the process kept running. An alarm now ends the process after 2 s.
+A node that fails to start still waits to print its error. It serves nothing meanwhile.
+
+**Tests.** `test_nodes_serve_and_stop_while_their_log_pipe_is_full`, `QueuedLogSinkTest`, `FailedCheckDeathTest`.

@@ -1,11 +1,17 @@
 #include "runtime/queued_log_sink.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <spdlog/logger.h>
 #include <spdlog/sinks/base_sink.h>
+#include <unistd.h>
 
+#include <array>
+#include <csignal>
 #include <latch>
 #include <vector>
+
+#include "base/error.h"
 
 namespace rpstore {
 namespace {
@@ -40,6 +46,20 @@ TEST(QueuedLogSinkTest, BlockedTargetBlocksNoCallerAndTheGapIsReported) {
   EXPECT_EQ(target->lines.back(),
             fmt::format("dropped {} log lines, because standard error was blocked",
                         kLineCount - kept_count));
+}
+
+void FailCheckWithBlockedStandardError() {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const std::string filler(fcntl(descriptors[1], F_GETPIPE_SZ), 'x');
+  ASSERT_EQ(write(descriptors[1], filler.data(), filler.size()), std::ssize(filler));
+  ASSERT_EQ(dup2(descriptors[1], STDERR_FILENO), STDERR_FILENO);
+  RP_CHECK(false);
+}
+
+TEST(FailedCheckDeathTest, EndsTheProcessEvenIfStandardErrorIsBlocked) {
+  EXPECT_EXIT(RP_CHECK(false), testing::KilledBySignal(SIGABRT), "check failed: false");
+  EXPECT_EXIT(FailCheckWithBlockedStandardError(), testing::KilledBySignal(SIGALRM), "");
 }
 
 }  // namespace
