@@ -87,6 +87,14 @@ although it had run an ordinary barrier.
 
 On a link of 1 Mbit/s, a request itself takes over 2 ms to leave, and a duplicate makes the scan time out. So a client hedges early only after a fast large reply, or after 32 small ones in a row.
 
+## An overload that sustains itself
+
+Six simulated nodes pay 1 ms per frame, and one client sends 330 scans a second in an open loop, at first all to one group. On some schedules the overload outlasted the handoffs that relieved it, with or without early hedges.
+Requests without a hedge token counted as failed after at most 625 ms, and were retried up to 3.5 times per scan. They now wait for half of the timeout while their group reports saturation.
+On eight schedules, 951 of 26,400 scans then failed instead of 3,437, on three schedules instead of four.
+
+**The rest is open.** In the worst of them, only a third of the later scans were leader reads. A client leaves a slow leader for a follower, whose barrier takes more frames, which probably keeps the group saturated.
+
 ## A rarely used connection
 
 A dispatcher sends most servers a stripe only every few minutes. With a round trip of 2.4 ms, 1 Gbit/s and BBR, a reply of 433 KB took (median of 7 connections):

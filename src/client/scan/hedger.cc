@@ -131,8 +131,7 @@ bool ScanHedger::TryLateHedge(PendingRequest& request, TimePoint now, TimePoint 
     return true;
   }
   CountRefusal(request);
-  const TimePoint failure_time =
-      request.call->GetWaitStartTime() + GetLateDelay(request, HedgePolicy::kMaxDoublings);
+  const TimePoint failure_time = GetFailureTime(request);
   if (now < failure_time) {
     request.late_hedge_time = std::min(now + age, failure_time);
     return false;
@@ -140,6 +139,20 @@ bool ScanHedger::TryLateHedge(PendingRequest& request, TimePoint now, TimePoint 
   replies_.HandleError(plan,
                        MakeStatus(StatusCode::kUnavailable, "no reply from {}", slow_peer.address));
   return true;
+}
+
+TimePoint ScanHedger::GetFailureTime(const PendingRequest& request) const {
+  const ScanCall& call = *request.call;
+  const TimePoint time =
+      call.GetWaitStartTime() + GetLateDelay(request, HedgePolicy::kMaxDoublings);
+  const ReplicaSelector& replicas = context_.reads.replicas;
+  const NodeId awaited = call.GetAwaitedPeer().id;
+  const auto is_saturated = [&](const Peer* peer) { return replicas.IsSaturated(peer->id); };
+  // The request is then only queued, and retries would sustain the overload.
+  const bool is_group_overloaded =
+      replicas.IsSaturated(awaited) &&
+      std::ranges::all_of(replicas.ListSpareReplicas(call.plan().group, awaited), is_saturated);
+  return is_group_overloaded ? std::max(time, call.times().send_time + timeout_ / 2) : time;
 }
 
 void ScanHedger::HedgeRequest(PendingRequest& request, bool is_early) {

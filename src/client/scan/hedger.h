@@ -69,6 +69,8 @@ class ScanHedger {
   // Returns until when the overdue `request` should wait for a transfer that a duplicate would only
   // slow down, or `now`.
   TimePoint FindTransferWaitEnd(const PendingRequest& request, TimePoint now, TimePoint deadline);
+  // Returns when the overdue `request` is retried if it cannot be hedged.
+  TimePoint GetFailureTime(const PendingRequest& request) const;
   void HedgeRequest(PendingRequest& request, bool is_early);
   void CountRefusal(PendingRequest& request);
 

@@ -68,6 +68,11 @@ double ReplicaSelector::GetHedgeDelayFactor(NodeId node) const {
   return std::max(1.0, ratio * ratio);
 }
 
+bool ReplicaSelector::IsSaturated(NodeId node) const {
+  constexpr std::uint32_t kMaxIdlePercent = 10;
+  return FindIdlePercent(node).value_or(100) <= kMaxIdlePercent;
+}
+
 const Peer* ReplicaSelector::FindReadableLeader(GroupId group) const {
   const Peer* leader = view_.FindLeader(group);
   if (leader == nullptr || health_.GetSuspicion(*leader) != Suspicion::kNone) return nullptr;

@@ -28,6 +28,8 @@ class ReplicaSelector {
   // Returns how many times longer than usual a request waits before `node` gets an early hedge of
   // it. At a busy node, a duplicate delays other requests, which are then hedged too.
   double GetHedgeDelayFactor(NodeId node) const;
+  // Returns whether `node` has just answered, and was saturated.
+  bool IsSaturated(NodeId node) const;
   // Returns the leader of `group` if the hints allow a leader read, and otherwise nullptr.
   const Peer* FindReadableLeader(GroupId group) const;
   // Returns the follower that the client usually asks for a term check if `rank` is 0, and the

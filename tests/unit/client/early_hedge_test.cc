@@ -80,6 +80,27 @@ TEST_F(EarlyHedgeTest, SaturatedRepliesDrainTheBudgetAndRefusedHedgesAreCounted)
   EXPECT_EQ(cluster.client->GetStats().refused_hedges, 1);
 }
 
+TEST_F(EarlyHedgeTest, RequestsThatQueueAtASaturatedGroupAreNotRetried) {
+  constexpr int kScanCount = 60;
+  Duration delay{};
+  cluster.term_check_busy_percent = 100;
+  cluster.scan_hook = [&](Exchange& exchange) {
+    exchange.reply.mutable_header()->set_busy_percent(100);
+    exchange.delay = delay;
+  };
+  for (int round = 0; round < 10; ++round) ExpectExactScan(cluster, small_options);
+  delay = milliseconds(800);
+  int success_count = 0;
+  for (int index = 0; index < kScanCount; ++index) {
+    cluster.client->Scan(
+        small_options, [&](const Result<ScanResult>& result) { success_count += result ? 1 : 0; });
+  }
+  cluster.world.RunFor(milliseconds(900));
+  EXPECT_EQ(success_count, kScanCount);
+  EXPECT_GT(cluster.client->GetStats().refused_hedges, 0);
+  EXPECT_EQ(cluster.client->GetStats().retries, 0);
+}
+
 TEST_F(EarlyHedgeTest, BusyReplicasGetHedgesLater) {
   cluster.term_check_busy_percent = 75;
   ExpectExactScan(cluster, small_options);
