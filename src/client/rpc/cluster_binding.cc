@@ -154,7 +154,8 @@ void ClusterBinding::CountReply(const std::string& address, const Result<Incomin
   if (is_confirmed && cluster_id != ClusterId{}) return Bind(cluster_id);
   if (pinned_id_ != ClusterId{} || votes_.size() > 1) return PingNextSeed();
   round_timer_ = runtime_.Schedule(std::min(timeout_ / 4, GetConfirmationDelay()), [this] {
-    if (ListInitializedVotes().size() <= 1) ConcludeRound();  // A tie waits for every seed.
+    // A tie waits for every seed, and a silent one must not keep the others from being asked.
+    ListInitializedVotes().size() <= 1 ? ConcludeRound() : PingMoreSeeds();
   });
 }
 

@@ -165,6 +165,17 @@ TEST_F(ClusterBindingTest, TieNamesBothClustersAndARepeatedSeedVotesOnce) {
   EXPECT_THAT(status.message(), AllOf(HasSubstr(kClusterA), HasSubstr(kClusterB)));
 }
 
+TEST_F(ClusterBindingTest, TieIsDecidedByFurtherSeedsWhileOneIsSilent) {
+  StartSeeds({0xb, 0xa, 0xa, 0xa});
+  world_.network().SetConditions({.uses_tls = true});
+  world_.machine(3).Pause();
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_TRUE(BindNewClient().ok());
+    EXPECT_LT(elapsed_, 1s);
+    EXPECT_FALSE(CanCallSeed(0));
+  }
+}
+
 TEST_F(ClusterBindingTest, PinnedIdOverridesTheMajority) {
   StartSeeds({0xb, 0xb, 0xb, 0xb, 0xa});
   options_.cluster_id = kClusterA;
