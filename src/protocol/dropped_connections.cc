@@ -15,6 +15,8 @@ constexpr Duration kMinSilence = std::chrono::milliseconds(500);
 constexpr Duration kMaxSilence = std::chrono::seconds(6);
 // The jitter adds up to as much again. A call that starts meanwhile still has time for a trial.
 constexpr Duration kMinSuspension = std::chrono::seconds(1);
+// Leaves time for one retransmission of the SYN.
+constexpr Duration kMaxTrialDelay = std::chrono::milliseconds(1500);
 
 // A connection that is still being established has its own timeout.
 bool IsSilent(const Channel* channel, TimePoint now) {
@@ -36,6 +38,10 @@ void DroppedConnectionDetector::RecordCall(Channel& channel, TimePoint now) {
 void DroppedConnectionDetector::RecordFrame(Channel& channel) {
   const TimePoint call_time = std::exchange(channel.first_unanswered_call_time, TimePoint::max());
   const TimePoint arrival_time = runtime_.network().GetArrivalTime();
+  if (channel.outbound && !channel.received_hello) {
+    min_setup_time_ =
+        std::min(min_setup_time_.value_or(Duration::max()), runtime_.Now() - channel.connect_time);
+  }
   // A new connection says nothing of the older ones.
   const bool is_new = channel.connect_time > silence_start_time_ &&
                       arrival_time < silence_start_time_ + kMaxSilence;
@@ -65,6 +71,10 @@ const Channel* DroppedConnectionDetector::FindCommonSilence(TimePoint now) const
   return nullptr;
 }
 
+Duration DroppedConnectionDetector::GetTrialTimeout() const {
+  return min_setup_time_.value_or(Duration{}) + kMaxTrialDelay;
+}
+
 void DroppedConnectionDetector::StartTrial(const Channel& suspect, const Channel& trial) {
   suspect_id_ = suspect.id;
   trial_id_ = trial.id;
@@ -80,7 +90,9 @@ std::vector<Channel*> DroppedConnectionDetector::FinishTrial(bool is_answered) {
   }
   // A trial that was slow itself may only have had more luck on a congested path.
   const Channel* trial = channels_.Find(trial_id);
-  const bool is_prompt = trial != nullptr && now < trial->connect_time + kMinSilence;
+  const bool is_prompt =
+      trial != nullptr &&
+      now < trial->connect_time + min_setup_time_.value_or(Duration{}) + kMinSilence;
   if (!is_prompt) SuspendTrials();
   if (!is_prompt || FindCommonSilence(now) == nullptr) return {suspect};
   // The fault is on the client's side. Its retries would spend their timeout on one dropped

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <vector>
 
 #include "protocol/channel_pool.h"
@@ -16,9 +17,6 @@ namespace rpstore {
 // is one trial at a time, and none while silent connections keep recovering by themselves.
 class DroppedConnectionDetector {
  public:
-  // Leaves time for one retransmission of the SYN.
-  static constexpr Duration kTrialTimeout = std::chrono::milliseconds(1500);
-
   DroppedConnectionDetector(Runtime& runtime, const ChannelPool& channels)
       : runtime_(runtime), channels_(channels) {}
 
@@ -27,6 +25,7 @@ class DroppedConnectionDetector {
   // Returns the channel that needs a trial now, or null. `next_channel` would get the next call,
   // and may be null.
   const Channel* FindSuspect(const Channel* next_channel, TimePoint now) const;
+  Duration GetTrialTimeout() const;
   void StartTrial(const Channel& suspect, const Channel& trial);
   // Returns the channels that should get no further call, which never include the trial.
   std::vector<Channel*> FinishTrial(bool is_answered);
@@ -46,6 +45,9 @@ class DroppedConnectionDetector {
   std::uint64_t trial_id_ = 0;    // Zero unless a trial is in progress.
   std::uint64_t suspect_id_ = 0;
   TimePoint suspended_until_;
+  // The shortest time from connecting until the first frame: three round trips with TLS. A trial
+  // needs this much on an idle path. It is set once any channel can be a suspect.
+  std::optional<Duration> min_setup_time_;
 };
 
 }  // namespace rpstore

@@ -215,7 +215,7 @@ class PooledTransport final : public Transport {
                        .last_used_time = now});
     StartConnection(trial, runtime_.network().Connect(trial.destination.address));
     dropped_connections_.StartTrial(*suspect, trial);
-    StartCall(trial, MessageType::kPing, {}, now + DroppedConnectionDetector::kTrialTimeout,
+    StartCall(trial, MessageType::kPing, {}, now + dropped_connections_.GetTrialTimeout(),
               [this, id = trial.id](const Result<Incoming>& reply) {
                 FinishTrial(id, reply.has_value());
               });

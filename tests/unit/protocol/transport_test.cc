@@ -249,6 +249,32 @@ TEST_F(TransportTest, ClientBacksOffFromANodeThatRefusesConnections) {
   EXPECT_EQ(GetCallStatus(client_), "ok");
 }
 
+TEST_F(TransportTest, DistantClientReplacesAllForgottenConnectionsAfterOneTrial) {
+  SimulatedMachine& other_machine = world_.AddMachine();
+  const Peer other_peer{NodeId{12}, other_machine.address()};
+  ASSERT_TRUE(
+      StartTransport(other_machine, {.self = other_peer.id}).Listen(other_peer.address).ok());
+  int reply_count = 0;
+  const auto ping_node = [&](const Peer& peer) {
+    client_.Call(peer, MessageType::kPing, MakeBody(""), {}, seconds(1),
+                 [&](const Result<Incoming>& reply) { reply_count += reply ? 1 : 0; });
+  };
+  world_.network().SetConditions({.extra_connect_delay = milliseconds(600)});
+  for (const Peer& peer : {peer_, other_peer}) ping_node(peer);
+  world_.RunFor(seconds(1));
+  ASSERT_EQ(reply_count, 2);
+
+  world_.network().ForgetConnections(client_machine_);
+  for (const Peer& peer : {peer_, other_peer}) ping_node(peer);
+  for (const Peer& peer : {peer_, other_peer}) {
+    world_.RunFor(milliseconds(700));
+    ping_node(peer);
+  }
+  world_.RunFor(seconds(1));
+  EXPECT_EQ(reply_count, 4);
+  EXPECT_EQ(world_.GetProbeCount("transport.trial_connection_opened"), 1);
+}
+
 TEST_F(TransportTest, NewNodeAtOldAddressRefusesRequests) {
   StartServer({.self = NodeId{12}});
   EXPECT_THAT(GetCallStatus(client_), StartsWith("unavailable"));
