@@ -8,6 +8,7 @@
 #include "conversions.h"
 #include "gil.h"
 #include "rpstore/client.h"
+#include "runtime/tls/openssl_guard.h"
 
 namespace rpstore {
 namespace {
@@ -127,6 +128,8 @@ void BindKeyCodec(py::module_& module) {
 }  // namespace rpstore
 
 PYBIND11_MODULE(_native, module) {
+  // The module `ssl` may have used OpenSSL already, and daemon threads leave their clients open.
+  rpstore::StopOpenSslAtExit();
   rpstore::BindClient(module);
   rpstore::BindCallQueue(module);
   rpstore::BindKeyCodec(module);

@@ -166,6 +166,27 @@ def test_child_that_is_forked_during_handshakes_can_open_a_client(cluster, certi
     assert int(result.stdout) == 0
 
 
+def test_python_exits_cleanly_while_daemon_threads_use_tls(cluster, certificates, install_root):
+    """The module `ssl` makes OpenSSL shut down at exit, and a later exit handler takes 300 ms."""
+    for _ in range(5):
+        result = run_python(install_root, """
+            import ctypes
+            libc = ctypes.CDLL(None)
+            libc.__cxa_atexit(libc.usleep, ctypes.c_void_p(300_000), None)
+            import ssl
+            ssl.create_default_context()
+            import contextlib, sys, threading, time, rpstore
+            def repeat_reads():
+                while True:
+                    with contextlib.suppress(rpstore.Error):
+                        rpstore.Client(sys.argv[1], tls_dir=sys.argv[2]).get("key")
+            for _ in range(32):
+                threading.Thread(target=repeat_reads, daemon=True).start()
+            time.sleep(0.2)
+            """, cluster.seeds, certificates["admin"])
+        assert result.returncode == 0, result.stderr
+
+
 def test_intermediate_authority_is_trusted_without_its_siblings(start_cluster, tmp_path):
     def create_certificate(name, subject, issuer=None):
         directory = tmp_path / name

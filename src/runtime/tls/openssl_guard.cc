@@ -3,6 +3,9 @@
 #include <openssl/crypto.h>
 #include <pthread.h>
 
+#include <atomic>
+#include <cstdlib>
+
 #include "base/error.h"
 
 namespace rpstore {
@@ -11,6 +14,7 @@ namespace {
 // Unlike std::shared_mutex, it can be initialized again in a child.
 pthread_rwlock_t fork_lock = PTHREAD_RWLOCK_INITIALIZER;
 thread_local int guard_depth = 0;  // Only the outermost guard of a thread locks.
+std::atomic<bool> is_stopped = false;
 
 // Runs when the library is loaded, so usually before the application's first call of OpenSSL.
 [[maybe_unused]] const bool kIsInitialized = [] {
@@ -26,7 +30,7 @@ thread_local int guard_depth = 0;  // Only the outermost guard of a thread locks
 struct ThreadStateReleaser {
   ~ThreadStateReleaser() {
     RP_CHECK(pthread_rwlock_rdlock(&fork_lock) == 0);
-    OPENSSL_thread_stop();
+    if (!is_stopped) OPENSSL_thread_stop();
     pthread_rwlock_unlock(&fork_lock);
   }
 };
@@ -41,5 +45,15 @@ OpenSslGuard::OpenSslGuard() {
 OpenSslGuard::~OpenSslGuard() {
   if (--guard_depth == 0) pthread_rwlock_unlock(&fork_lock);
 }
+
+void StopOpenSslAtExit() {
+  RP_CHECK(std::atexit([] {
+             is_stopped = true;
+             pthread_rwlock_wrlock(&fork_lock);
+             pthread_rwlock_unlock(&fork_lock);
+           }) == 0);
+}
+
+bool IsOpenSslStopped() { return is_stopped; }
 
 }  // namespace rpstore

@@ -12,11 +12,19 @@ class OpenSslGuard {
   ~OpenSslGuard();
 };
 
+// If the application has used OpenSSL before loading this library, OpenSSL frees its mutexes at
+// exit, while other threads may still call it. This registers an exit handler that runs earlier: it
+// waits for the existing guards, and afterwards IsOpenSslStopped returns true.
+void StopOpenSslAtExit();
+// Requires a guard. If it returns true, the caller must fail without calling OpenSSL.
+bool IsOpenSslStopped();
+inline constexpr char kProcessIsExiting[] = "TLS is unavailable, because the process is exiting";
+
 // A deleter that calls `Free` inside a guard.
 template <auto Free, typename Object>
 void FreeWithGuard(Object* object) {
   const OpenSslGuard guard;
-  Free(object);
+  if (!IsOpenSslStopped()) Free(object);
 }
 
 }  // namespace rpstore

@@ -115,6 +115,7 @@ Result<Credentials> LoadCredentials(const std::string& directory) {
 
 Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& directory) {
   const OpenSslGuard guard;
+  if (IsOpenSslStopped()) return MakeError(Status(StatusCode::kUnavailable, kProcessIsExiting));
   auto result = std::make_shared<TlsContext>();
   result->directory_ = directory;
   result->loaded_version_ = ReadFileVersions(directory);
@@ -156,7 +157,7 @@ TicketKeys TlsContext::ListTicketKeys() const {
 
 void TlsContext::ReloadChangedFiles() const {
   const auto now = std::chrono::steady_clock::now();
-  if (now < next_check_time_) return;
+  if (now < next_check_time_ || IsOpenSslStopped()) return;
   next_check_time_ = now + kReloadCheckInterval;
   std::string version = ReadFileVersions(directory_);
   if (version == loaded_version_) return;

@@ -75,6 +75,7 @@ void TlsSession::CreateNativeSession() {
 
 Status TlsSession::AdvanceHandshake(std::string& input, std::string& output) {
   const OpenSslGuard guard;
+  if (IsOpenSslStopped()) return {StatusCode::kUnavailable, kProcessIsExiting};
   if (!ssl_) CreateNativeSession();
   received_ = input;
   write_ciphertext_ = [&output](std::string_view bytes) { output.append(bytes); };
@@ -142,6 +143,7 @@ void TlsSession::StoreReceivedTicket() {
 Result<std::size_t> TlsSession::Decrypt(std::span<char> buffer) {
   if (received_.empty() && SSL_pending(ssl_.get()) == 0) return 0;
   const OpenSslGuard guard;
+  if (IsOpenSslStopped()) return MakeError(Status(StatusCode::kOutcomeUnknown, kProcessIsExiting));
   ERR_clear_error();
   if (std::size_t count = 0; SSL_read_ex(ssl_.get(), buffer.data(), buffer.size(), &count) == 1) {
     if (!std::exchange(received_plaintext_, true)) StoreReceivedTicket();
@@ -158,6 +160,7 @@ bool TlsSession::HasIncompleteRecord() const { return SSL_has_pending(ssl_.get()
 
 Status TlsSession::Encrypt(std::string_view plaintext) {
   const OpenSslGuard guard;
+  if (IsOpenSslStopped()) return {StatusCode::kOutcomeUnknown, kProcessIsExiting};
   std::size_t count = 0;
   if (SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &count) == 1) return {};
   return MakeStatus(StatusCode::kOutcomeUnknown, "TLS error: {}", TakeOpenSslError());
