@@ -46,14 +46,16 @@ The last two rows are the price. Less even groups more often exceed the rate at 
 
 Failed inserts did not change beyond the difference between seeds: 1,206, 64 and 204 against 555, 0 and 699 in `cold-start-small`, and 0, 0 and 22,310 against 0, 0 and 35,105 in `overload-small`. `bulk-load` stored the same rate within 1%.
 
-100 real servers, in 80 s that begin during the recovery from a cold start, one run each. The later build also has other changes, of which refreshing readers' images lowers the forwards too.
+100 real servers, in 80 s that begin during the recovery from a cold start, one run each. The later builds also have other changes, of which refreshing readers' images lowers the forwards too.
 
-| | Before | After |
-|---|---|---|
-| Elections; leadership transfers; handoffs | 18; 107; 239 | 0; 7; 99 |
-| Scans with a forward | 4.6% | 0.28% |
+| | Before | First version | Final rules, two builds |
+|---|---|---|---|
+| Elections | 18 | 0 | 1; 0 |
+| Leadership transfers | 107 | 7 | 19; 34 |
+| Handoffs | 239 | 99 | 47; 30 |
+| Scans with a forward, % | 4.6 | 0.28 | 0.17; 0.09 |
 
-No range moved in the last 20 s, once the median server was under 60% busy.
+Most of the remaining moves fall in the first half of the 80 s.
 
 Twenty processes that grew to 280 MiB at 20,000 inserts/s (`bench/placement.py`, one run each, side by side) ended with a data max/mean of 1.22 before and 1.18 after. They moved 0.10 and 0.14 bytes per byte.
 
