@@ -51,6 +51,16 @@ In each pair the quieter side won, so these show no gain.
 **What remains** in the traces of slow small scans is mostly two replicas of one group that are slow at once. A linearizable read needs two of three, and the probe needs one. If each machine is stalled for 4% of the time,
 that is 0.5% of the reads of one group, and a large scan has two or three groups. A leader's lease would remove only a third of these cases, and would depend on clocks.
 
+## On 100 machines
+
+One run with TLS and all other changes of 0.7.0 had a p99 of 30 / 37 / 78 / 62, against the probe's 11 for a small result and 32 for a large one. A second, on noisier hosts, had 57 / 69 / 116 / 153 against 30 and 89.
+So the targets of 50 ms, and of 5 and 15 ms above the probe, are missed.
+
+In the first run, the slowest 1% of the small scans took 79 ms: 52 in requests that they gave up and 18 in a barrier, with 2.2 hedges and none refused. They had asked every replica.
+Half of the slowest 100 began within 7 s of the window's start, while the cold start ended. About 30 read two routes, mostly at their live tails. These waited for one server that was 92% busy, with 52% steal time, and for two others, one of which was congested too.
+With one replica slow for a minute, each delay of either other one blocks the group's reads. A follower's read of a live tail also needs that replica's log sync. This explanation fits the logs, but was not traced per request.
+Hedging cannot help there. Replacing such a replica could.
+
 ## Wrong guesses
 
 **A late reply should leave its node avoided.** The first version did so for eight times the latency, and had a p99 of 33 / 39 / 83 / 103 against 38 / 43 / 67 / 94 before (one seed, another load). The traces showed why.
