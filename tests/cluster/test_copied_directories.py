@@ -4,6 +4,7 @@ import mmap
 import shutil
 from dataclasses import replace
 
+import psutil
 import pytest
 
 from harness import Cluster, Node, get_binary_path, wait_until
@@ -87,12 +88,17 @@ def test_write_that_a_memory_snapshot_loses_is_reported_and_salvaged(start_clust
                                                                      reboots_leader):
     cluster = start_cluster(4)
     leader, reverted_node, lagging_node = cluster.find_replicas("key")
-    lagging_node.kill()
-    reverted_node.kill()
+    # The leader keeps a quorum. A vote after the snapshot would be forgotten too, and the loss of
+    # a write whose term is then used again is not reported.
+    reverted_node.pause()
+    process = psutil.Process(reverted_node.get_process().pid)
+    wait_until(lambda: all(psutil.Process(thread.id).status() == psutil.STATUS_STOPPED
+                           for thread in process.threads()), "all threads have stopped")
     shutil.copytree(reverted_node.data_directory, tmp_path / "snapshot")
     [witness_path] = reverted_node.runtime_directory.glob("*.witness")
     witness_bytes = witness_path.read_bytes()
-    reverted_node.start()
+    reverted_node.resume()
+    lagging_node.kill()
     cluster.run_command("insert", "key", "value")
     if reboots_leader:
         cluster.run_command("put", "key", "value")  # Its log record stores the earlier commit.
