@@ -217,10 +217,33 @@ TEST(CongestedLinkTest, ClientKeepsItsConnectionsAndSendsFewerMessages) {
   EXPECT_LT(after.messages - before.messages, (after.operations - before.operations) / 2);
 
   world.RunFor(5s);
+  EXPECT_LT(load.max_latency(), 5010ms);
   for (int route = 0; route < 100; ++route) {
     const TimePoint start_time = world.Now();
     ASSERT_TRUE(load.client().Insert(fmt::format("R{}/9a", route), "value").ok());
     ASSERT_LT(world.Now() - start_time, 100ms);
+  }
+}
+
+TEST(UnreachableMajorityTest, EveryWriteReturnsWithinItsTimeout) {
+  for (const bool is_silent : {false, true}) {
+    SimCluster cluster({.node_count = 12,
+                        .zone_count = 3,
+                        .settings = {{"placement", "scatter"}, {"bucket-capacity", "32KiB"}}});
+    ASSERT_TRUE(cluster.Initialize().ok());
+    RouteLoad load(cluster, 200, /*route_count=*/100);
+    cluster.world().RunFor(15s);
+    for (std::size_t index = 0; index < cluster.node_count(); ++index) {
+      if (index % 3 == 0) continue;
+      is_silent ? cluster.machine(index).CutPower() : cluster.machine(index).Crash();
+    }
+    RouteLoad new_load(cluster, 200, /*route_count=*/100);
+    cluster.world().RunFor(15s);
+    for (RouteLoad* each : {&load, &new_load}) {
+      each->Stop();
+      EXPECT_GT(each->failed_count(), 2000);
+      EXPECT_LT(each->max_latency(), 5010ms);
+    }
   }
 }
 

@@ -17,7 +17,7 @@ class CongestionWindow {
  public:
   // `pending_count` is the number of requests in flight.
   void RecordLoss(NodeId node, TimePoint send_time, TimePoint now, std::size_t pending_count);
-  // For a reply that is no loss.
+  // For a prompt reply.
   void RecordDelivery();
 
   bool IsCongested(TimePoint now) const { return now < congested_until_; }

@@ -20,6 +20,7 @@ constexpr Duration kLateSampleInterval = milliseconds(20);
 constexpr int kOwnDelaysPerRoundTrip = 4;
 constexpr Duration kMinOwnDelay = milliseconds(10);
 constexpr Duration kOwnDelayLifetime = std::chrono::seconds(1);
+constexpr Duration kLossCheckInterval = milliseconds(100);  // Each check is a system call.
 
 // In case no relay can reach the leader, one in kRetriesPerBypass retries goes straight to it after
 // this many timeouts. More would flood a leader that is only slow.
@@ -102,6 +103,7 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now,
     if (!attempt.is_relayed) target = FindReachableLeader();
   }
   attempt.target = target != nullptr ? *target : ChooseMember(miss_failures);
+  attempt.loss_check_time = now + SharedCallerState::kMinStallThreshold;
   attempt.awaits_handshake = context_.transport->NeedsTlsHandshake(attempt.target);
   if (attempt.awaits_handshake) attempt.timeout += LeaderResolver::kHandshakeAllowance;
   return attempt;
@@ -109,13 +111,13 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now,
 
 void GroupCaller::RecordLatency(const Attempt& attempt, Duration retry_after) {
   const TimePoint now = context_.runtime.Now();
-  if (attempt.was_retransmitted.value_or(false)) {
+  const Duration latency = now - attempt.send_time;
+  if (attempt.was_retransmitted) {
     context_.runtime.HitProbe("client.loss_recorded");
     shared_.slots.RecordLoss(attempt.target.id, attempt.send_time);
-  } else {
+  } else if (latency < SharedCallerState::kMinStallThreshold) {
     shared_.slots.RecordDelivery();
   }
-  const Duration latency = now - attempt.send_time;
   constexpr Duration kMinThreshold = SharedCallerState::kMinStallThreshold;
   if (latency >= kMinThreshold / 2 || retry_after > Duration{}) {
     if (now >= shared_.slow_until) {
@@ -223,10 +225,15 @@ bool GroupCaller::TryAdmitResend(TimePoint now) {
   return true;
 }
 
+// A queue on the path lengthens TCP's retransmission timeout, so one check does not suffice.
+void GroupCaller::CheckLoss(Attempt& attempt, TimePoint now) const {
+  if (attempt.was_retransmitted || now < attempt.loss_check_time) return;
+  attempt.loss_check_time = now + kLossCheckInterval;
+  attempt.was_retransmitted = context_.transport->IsUnacknowledgedSince(attempt.target, now);
+}
+
 bool GroupCaller::CheckTimeout(Attempt& attempt, TimePoint now) {
-  if (!attempt.was_retransmitted &&
-      now >= attempt.send_time + SharedCallerState::kMinStallThreshold)
-    attempt.was_retransmitted = context_.transport->IsUnacknowledgedSince(attempt.target, now);
+  CheckLoss(attempt, now);
   if (now < attempt.send_time + attempt.timeout) return false;
   // A new client's batch is many requests, which may all have been forwarded to one failed node. If
   // later requests are answered promptly, these are lost, and resending them adds to no queue.
@@ -235,7 +242,7 @@ bool GroupCaller::CheckTimeout(Attempt& attempt, TimePoint now) {
   // The replies may have become slower since the attempt got its timeout.
   if (now >= GetStallTime(attempt) && (is_lost_forward || TryAdmitResend(now))) return true;
   context_.runtime.HitProbe("client.write_timeout_extended");
-  attempt.timeout = now - attempt.send_time + GetStallThreshold();
+  attempt.timeout = now - attempt.send_time + GetExpectedLatency();
   return false;
 }
 

@@ -46,10 +46,11 @@ class GroupCaller {
     NodeId leader{};  // According to the view at `send_time`.
     bool is_relayed = false;
     bool awaits_handshake = false;
-    std::optional<bool> was_retransmitted;  // By TCP. Unset unless the reply is late.
+    bool was_retransmitted = false;  // By TCP.
     TimePoint send_time;
     Duration timeout{};
     std::uint64_t generation = 0;  // The failures of concurrent attempts count as one.
+    TimePoint loss_check_time;
   };
 
   GroupCaller(Context& context, SharedCallerState& shared, GroupId group)
@@ -98,6 +99,7 @@ class GroupCaller {
   bool TryAdmitResend(TimePoint now);
   // Returns whether most replies are late, so that a stall says little about its recipient.
   bool AreRepliesLate() const;
+  void CheckLoss(Attempt& attempt, TimePoint now) const;
   const Peer* ChooseRelay();
   const Peer& ChooseMember(const RetryState& miss_failures) const;
   bool HasLostRecipient(const Attempt& attempt) const;
