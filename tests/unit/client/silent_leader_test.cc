@@ -73,7 +73,7 @@ TEST_F(SilentLeaderTest, ClientWhoseOwnThreadIsLateWaitsLongerUntilItHasRecovere
   shared.RecordOwnDelay(runtime_.Now(), 300ms);
   EXPECT_GT(caller.GetFirstLookupTime(attempt), runtime_.Now());
   EXPECT_FALSE(caller.CheckTimeout(attempt, runtime_.Now()));
-  world_.RunFor(1s);
+  world_.RunFor(250ms + 4 * 300ms);
   EXPECT_EQ(caller.GetFirstLookupTime(attempt), attempt.send_time + 250ms);
   EXPECT_TRUE(caller.CheckTimeout(attempt, runtime_.Now()));
 }
