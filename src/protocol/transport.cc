@@ -150,8 +150,6 @@ class PooledTransport final : public Transport {
     return runtime_.network().UsesTls() && !GetHandshakeTime(peer);
   }
 
-  bool HasSessionTicket() const override { return tickets_->ticket != nullptr; }
-
   void CancelHandshake(const Peer& peer) override {
     Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
     if (channel == nullptr || !channel->connection || channel->received_hello) return;

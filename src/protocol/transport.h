@@ -128,8 +128,6 @@ class Transport {
   virtual std::optional<TimePoint> GetHandshakeTime(const Peer& peer) const = 0;
   // Returns whether a call to `peer` would wait for a TLS handshake, which a busy node postpones.
   virtual bool NeedsTlsHandshake(const Peer& peer) const = 0;
-  // Returns whether this client's handshakes can omit the certificates.
-  virtual bool HasSessionTicket() const = 0;
   // Closes the control connection to `peer` if nothing has arrived on it, which spares a busy node
   // the handshake. Its calls end with kOutcomeUnknown.
   virtual void CancelHandshake(const Peer& peer) = 0;

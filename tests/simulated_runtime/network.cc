@@ -4,7 +4,6 @@
 #include <list>
 
 #include "base/error.h"
-#include "runtime/tls/session_tickets.h"
 #include "simulated_runtime/process.h"
 #include "simulated_runtime/world.h"
 
@@ -92,10 +91,6 @@ class SimulatedNetwork::SocketHandle final : public Connection {
   bool IsUnacknowledged() const override {
     return !socket_->peer || socket_->is_forgotten ||
            !network_.IsReachable(socket_->process->machine(), *socket_->peer_machine);
-  }
-
-  void SetTicketCache(const std::shared_ptr<TicketCache>& cache) override {
-    if (network_.conditions().issues_tickets) cache->ticket = std::make_shared<SessionTicket>();
   }
 
   std::string GetPeerAddress() const override {

@@ -29,8 +29,7 @@ struct NetworkConditions {
   // overtake it.
   double delay_probability = 0;
   Duration max_extra_delay = std::chrono::milliseconds(50);
-  bool uses_tls = false;        // Only sets the result of Network::UsesTls. Nothing is encrypted.
-  bool issues_tickets = false;  // Only fills the TicketCache of a client that connects.
+  bool uses_tls = false;  // Only sets the result of Network::UsesTls. Nothing is encrypted.
 };
 
 // A frame filter's decision. The default delivers the frame normally.

@@ -95,15 +95,6 @@ TEST_F(RelaySelectorTest, QuietGroupOfASaturatedNodeLosesItsRelays) {
   EXPECT_FALSE(selector_.HasRelays(kGroup));
 }
 
-TEST_F(RelaySelectorTest, RelayedFirstWritesOfNewClientsStartNoRelaysAtAModerateRate) {
-  for (ClientState& client : clients_) {
-    client.relay = cluster_.node_id(1);
-    SendRequest(client, kLatency, StatusCode::kOk);
-    cluster_.world().RunFor(milliseconds(1));
-    ASSERT_FALSE(selector_.HasRelays(kGroup));
-  }
-}
-
 TEST_F(RelaySelectorTest, RelayCountFollowsTheRate) {
   requests_per_millisecond_ = 1;
   RunTraffic(seconds(4));

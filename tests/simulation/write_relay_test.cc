@@ -124,17 +124,6 @@ TEST_F(WriteRelayTest, TlsClientRelaysWritesUntilItHasConnectedToEachLeader) {
   EXPECT_EQ(CountProbes("client.connection_postponed"), postponed_count);
 }
 
-TEST_F(WriteRelayTest, TlsClientWithASessionTicketConnectsAtOnce) {
-  ASSERT_NO_FATAL_FAILURE(FillLargeCluster());
-  cluster_->world().network().SetConditions({.extra_connect_delay = std::chrono::milliseconds(50),
-                                             .uses_tls = true,
-                                             .issues_tickets = true});
-  loads_.emplace_back(*cluster_, 300, /*route_count=*/500);
-  cluster_->world().RunFor(seconds(3));
-  ExpectEveryInsertStored();
-  EXPECT_EQ(CountProbes("client.connection_postponed"), 0);
-}
-
 TEST_F(WriteRelayTest, RelayingEndsWithTheLoad) {
   ASSERT_NO_FATAL_FAILURE(StartHotLoad());
   ExpectEveryInsertStored();

@@ -113,10 +113,8 @@ void RelayTable::RelayFirstContact(GroupId group, const Peer& leader, Duration t
   const bool is_large_cluster = context_.view.routes().size() >= kMinGroupsOfLargeCluster;
   const bool is_first_write = is_large_cluster && first_write_count_ < kRelayedFirstWrites;
   if (is_first_write) ++first_write_count_;
-  // Without certificates, a connection costs the servers about as much as one relayed write.
-  const Transport& transport = *context_.transport;
-  if (!is_first_write && (transport.HasSessionTicket() || !transport.NeedsTlsHandshake(leader)))
-    return;
+  // Without TLS, a connection costs the servers less than one relayed write.
+  if (!is_first_write && !context_.transport->NeedsTlsHandshake(leader)) return;
   if (FindEntry(group) != nullptr || (!is_first_write && TryAdmitConnection(leader, timeout)))
     return;
   if (is_large_cluster) {
@@ -125,15 +123,15 @@ void RelayTable::RelayFirstContact(GroupId group, const Peer& leader, Duration t
   } else {
     // This may be a seed of a large cluster, which must not become the common relay.
     const Peer& contact = context_.view.ChooseContact(GroupId{}, {});
-    if (transport.NeedsTlsHandshake(contact)) return;
+    if (context_.transport->NeedsTlsHandshake(contact)) return;
     RenewEntry(group).assigned_relay = contact;
   }
   context_.runtime.HitProbe(is_first_write ? "client.first_contact_relayed"
                                            : "client.connection_postponed");
 }
 
-// Even a full handshake costs only as much as three relayed writes, so the write itself opens the
-// connection, without a pause. A busy node answers a handshake late, which limits their rate.
+// A connection costs the servers only as much as two or three relayed writes, so the write itself
+// opens it, without a pause. A busy node answers a handshake late, which limits their rate.
 bool RelayTable::TryAdmitConnection(const Peer& leader, Duration timeout) {
   if (leader == connecting_leader_) return true;
   const TimePoint now = context_.runtime.Now();

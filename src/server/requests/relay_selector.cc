@@ -37,9 +37,6 @@ constexpr std::uint32_t kBusyMarginPercent = 15;
 constexpr std::uint64_t kRequestsPerMove = 16;
 // A group needs relays above all three thresholds.
 constexpr double kMinRequestsPerSecond = 600;
-// New clients relay their first writes to any group, and catch up in bursts. Such traffic does not
-// saturate a leader, which therefore sees its whole rate, and starts relays only at this one.
-constexpr double kMinRelayedRequestsPerSecond = 1200;
 constexpr double kMinRatioToMeanNode = 2;
 constexpr double kMinPendingRequests = 9;
 
@@ -164,13 +161,11 @@ std::size_t RelaySelector::GetMaxBatchBytes() const {
 }
 
 bool RelaySelector::NeedsRelays(GroupId group, const GroupTraffic& traffic, Duration window) const {
-  const bool is_relayed = !traffic.relays.empty() || traffic.IsMostlyRelayed();
-  const double min_rate = is_relayed && traffic.relays.empty()
-                              ? std::max(min_rate_, kMinRelayedRequestsPerSecond)
-                              : min_rate_;
+  const bool is_relayed =
+      !traffic.relays.empty() || 2 * traffic.relayed_count > traffic.request_count;
   // Relaying lowers the latency that the leader sees, which therefore needs a margin. The
   // gossiped mean lags by seconds, so after a general rise every group exceeds it.
-  return static_cast<double>(traffic.request_count) >= min_rate * Seconds(window).count() &&
+  return static_cast<double>(traffic.request_count) >= min_rate_ * Seconds(window).count() &&
          traffic.total_latency / Seconds(window) >= kMinPendingRequests / (is_relayed ? 3 : 1) &&
          (is_relayed || !HasTypicalWriteRate(context_.buckets, group));
 }

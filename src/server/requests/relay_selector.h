@@ -44,8 +44,6 @@ class RelaySelector {
     std::uint32_t busy_percent = 0;
   };
   struct GroupTraffic {
-    bool IsMostlyRelayed() const { return 2 * relayed_count > request_count; }
-
     std::size_t request_count = 0;  // In the current window, as are the next two.
     std::size_t relayed_count = 0;
     Duration total_latency{};
