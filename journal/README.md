@@ -9,6 +9,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [baseline](baseline.md): The first working version, and its distance to the roofline.
 - [libraries](libraries.md): Which libraries are used, and the problems with them.
 - [transport](transport.md): The transport and the event loop: cost per message, priorities, TLS handshakes.
+- [tls-connections](tls-connections.md): Thousands of TLS clients that start at once, and session resumption across nodes.
 - [threads](threads.md): Several event loops in one process.
 - [allocator](allocator.md): The allocator, link options and the memory of idle nodes.
 - [idle-cost](idle-cost.md): The wake-ups of an idle node, and why its heartbeats stay.
@@ -76,6 +77,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [node-load](node-load.md): Balancing nodes instead of groups, and dividing a new file.
 - [home-node](home-node.md): Fewer connections in a cold start with TLS, and why relays' batches are small.
 - [write-relays](write-relays.md): Relays that batch a hot group's small writes.
+- [relay-count](relay-count.md): Relays only where they combine writes.
 - [hot-route-recovery](hot-route-recovery.md): Why a hot route stayed overloaded after a cold start.
 - [spread-policy](spread-policy.md): When to spread and gather a tail, and the relays that this needed.
 - [relays-or-more-groups](relays-or-more-groups.md): Whether hash slots make relays unnecessary.
@@ -94,6 +96,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [write-deadlines](write-deadlines.md): Deadlines in the leader's clock, so that a late put overwrites nothing.
 - [write-admission](write-admission.md): The first write admission, and the cost of applying an insert.
 - [load-control](load-control.md): Pacing and credits on the server.
+- [congested-clients](congested-clients.md): What a client does when its own CPU or link is the limit.
 - [client-flow-control](client-flow-control.md): Queues per group, credits and the retry budget in the client.
 - [write-rule-ablation](write-rule-ablation.md): What each write rule of the client gains, late replies, and a saturated I/O thread.
 - [batch-admission](batch-admission.md): Why writes overran their timeouts, and how an I/O thread bounds and paces them.

@@ -33,22 +33,36 @@ In 0.6.0's start, the servers also handled 20 packets per connection beyond the 
 
 [relay-count](relay-count.md) has the changes to relays.
 
-FLEET
+| Build, on the slower machines | Failed inserts | Failed scans | Median server under 75% busy after |
+|---|---|---|---|
+| 0.6.0 with the fixes of lost writes | 329,000 | 961 | 50 s |
+| Background connections (see below) | 430,000 | 484 | 100 s |
+| The changes above, but no resumption | 88,000 | 327 | 50 s |
+| **With resumption, and fewer look-ups by relays** | 890 | 0 | 20 s |
+| And connecting at once with a ticket (see below) | 63,000 | 5 | 20 s |
+
+The builds also differ in other work, on scans and placement. The chosen one still misses its target: 824 inserts failed in the first 10 s, and the next 10 s had a scan p99 of 105 to 382 ms.
+The servers were then 83% busy, and had two thirds of their connections.
 
 ## Wrong guess: connect in the background
 
 The first version never let a write wait for a handshake. It relayed the write, opened the connection with a ping, and paused in proportion to that ping's delay. The handshake thread ran at nice 5.
 The fleet model liked it: 149 failed inserts of 773,000 on 100 servers, and a scan p99 of 25 to 37 ms from the fourth second on.
 
-Real servers stayed saturated for 80 s instead of 50, and failed 430,000 inserts instead of 329,000. The model lacks what decided this:
+Real servers stayed saturated for twice as long, and failed 430,000 inserts instead of 329,000. The model lacks what decided this:
 
 - A write that is relayed alone takes about six more packets. That is a third of a full handshake's whole cost, and brings no progress.
 - The kernel and the hypervisor took 80% of a saturated core, so a quarter of the rest made 25 connections a second.
 - A reply that takes over 40 ms costs a separate acknowledgment, so saturation adds packets.
 
 Slow handshakes thus caused relaying, which slowed the handshakes. Now the write itself opens its connection, and the thread runs at nice 1.
-Any positive value keeps it out of the load signal. Without a ticket, a client still opens one connection at a time. That made only 60 connections per second and server, since each takes four
-round trips through full queues. With a ticket it therefore connects at once, as it does without TLS.
+Any positive value keeps it out of the load signal.
+
+## Wrong guess: connect at once with a ticket
+
+A client opens one connection at a time, and relays its other first writes meanwhile. Without resumption that made only 60 connections per second and server, since each takes four round trips through full queues.
+A resumed connection costs about as much as a relayed write, so a client with a ticket was allowed to connect at once, as it does without TLS. The same change raised the threshold for relays.
+The connections were made a few seconds sooner, but 63,000 inserts failed, mostly because hot groups took their relays' batches too slowly. Both parts were reverted; which one did the harm is unknown.
 
 ## Session resumption
 
