@@ -53,3 +53,24 @@ The rest of that run:
 ## The cold start
 
 Further question: which changes shorten the cold start, in which 500,000 TLS connections are opened under the full load? It is a collapse of saturated machines, whose cost per packet neither loopback nor the fleet model has.
+
+`any-route`, one run each. Rows of one letter ran on the same machines; the clients of A compressed about 150 MB/s, of B and C 100, and of D 115.
+
+| Machines | Build | Failed inserts | Failed scans | Seconds until the median server was under 60% busy | Scan p99 in seconds 20 to 100 | Probe p99 |
+|---|---|---|---|---|---|---|
+| A | Before | 143,119 | 262 | 30 | 69 / 80 / 134 / 215 | 21 / 66 |
+| B | Before | 329,453 | 961 | 70 | 405 / 513 / 930 / 1,112 | 31 / 90 |
+| B | Handshakes at low priority, and relays meanwhile (c04ffbc0) | 429,440 | 484 | Over 110 | 912 / 949 / 1,685 / 2,013 | 40 / 82 |
+| C | A connection opens with the write that needs it, in six packets (e740a373) | 87,884 | 327 | 70 | 176 / 195 / 272 / 352 | 23 / 63 |
+| D | **And sessions are resumed across nodes (2304179e)** | 890 | 0 | 30 | 30 / 37 / 78 / 62 | 11 / 32 |
+| D | And a client with a ticket never relays a first write (7bf4f585), since reverted | 63,020 | 5 | 30 | 57 / 69 / 116 / 153 | 30 / 89 |
+
+The builds also differ in hedging and placement. The hosts became noisier during the last run, as its probe shows.
+
+- **Protecting the load from the handshakes prolonged the collapse.** A write without a connection was relayed, which costs the servers six more packets each time, so the handshakes that would end the relaying never got CPU time: 72% of the writes were relayed.
+- **In the collapse, rpstore's own loop is a quarter of a server's time.** On C, a profile of seconds 3 to 13 had 44% in the tunnel, 22% in full handshakes at about 1.7 ms each, and 25% in the loop.
+- **A mistake in the procedure:** the second run was on slower machines than the first, and could not be judged until the old build had run on them too.
+
+## 600 servers
+
+Question: do the results of 100 servers hold with six times the load on the busiest route, three million connections, and a network that delays the first packet to each peer? And does `node confirm-disks` restore every range, with no acknowledged write lost, after a real loss of unsynced data on all servers?
