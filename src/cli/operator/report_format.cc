@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
@@ -14,6 +15,9 @@ namespace rpstore {
 namespace {
 
 std::string FormatCell(const nlohmann::json& row, const std::string& column) {
+  if (const auto cell = row.find(column); cell != row.end() && cell->is_array()) {
+    return absl::CHexEscape(absl::StrJoin(cell->get<std::vector<std::string>>(), " "));
+  }
   const auto bytes = GetBytesField(row, column);
   if (bytes) return bytes->value_or("").empty() ? "-" : absl::CHexEscape(**bytes);
   return column.ends_with("_bytes") ? FormatRoundedSize(row.at(column)) : row.at(column).dump();
