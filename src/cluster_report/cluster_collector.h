@@ -27,6 +27,9 @@ struct CollectionOptions {
   Duration timeout = kReportTimeout;  // Of the first round.
   RetryPolicy retries;
   FormerLeaderPolicy former_leaders = FormerLeaderPolicy::kIgnore;
+  // For a caller that does not need every node. The collection ends once this returns true, and its
+  // retries start while the first round still waits for a stalled node. Requires `retries`.
+  std::function<bool(const ClusterReport&)> is_sufficient;
 };
 
 // Sends `options.request` to every node, and classifies the replies.

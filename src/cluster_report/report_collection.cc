@@ -81,7 +81,7 @@ class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
     const auto pending = pending_.find(subject);
     if (pending == pending_.end()) return;
     if (wire::NodeReport report; reply && reply->ParseBody(report)) {
-      const bool is_last = observer_ && observer_(report);
+      const bool is_last = observer_ && observer_(subject, report);
       reports_[subject] = std::move(report);
       if (is_last) {
         pending_.clear();

@@ -11,7 +11,7 @@ namespace rpstore {
 inline constexpr Duration kReportTimeout = std::chrono::seconds(2);
 
 // Gets each report on its arrival, and returns true once no further one is needed.
-using ReportObserver = std::function<bool(const wire::NodeReport&)>;
+using ReportObserver = std::function<bool(NodeId, const wire::NodeReport&)>;
 
 // Sends each node its request, and passes the replies that arrive within `timeout` to `done`.
 // A node that is slow to reply is also asked through nodes that already have a connection to it, so

@@ -15,11 +15,10 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 // Most groups have logged a published setting by then.
 constexpr Duration kFirstPollDelay = std::chrono::milliseconds(100);
-// A poll needs only the leaders, so it does not wait long for a stalled node. Its timeout doubles
-// with each repetition, up to kReportTimeout.
-constexpr Duration kFirstPollTimeout = std::chrono::milliseconds(300);
-// After its first round, a poll asks only the groups that lag or elect a leader, for this long.
-constexpr Duration kRetryPeriod = std::chrono::seconds(1);
+// A report asks the groups that lag or elect a leader again, for this long. It outlasts a few
+// elections, since a new report would have to find every other group's leader again.
+constexpr Duration kRetryPeriod = std::chrono::seconds(3);
+constexpr Duration kMinPollTimeout = std::chrono::milliseconds(500);
 // Outlasts an election. An unavailable group may never return, and one whose leader's clock is
 // behind cannot reach the cutoff.
 constexpr Duration kMaxWaitAfterLogging = std::chrono::seconds(5);
@@ -40,6 +39,36 @@ std::string DescribePeriod(Duration period) {
   if (period < std::chrono::hours(2)) return fmt::format("{:.4g} minutes", minute_count);
   if (period < std::chrono::days(2)) return fmt::format("{:.4g} hours", minute_count / 60);
   return fmt::format("{:g} days", minute_count / (24 * 60));
+}
+
+// Selects the groups that elect a leader, or whose leader's report does not satisfy `predicate`.
+RetrySelection SelectLaggingGroups(const ClusterReport& cluster,
+                                   const ReplicaPredicate& predicate) {
+  RetrySelection selection = SelectElectingGroups(cluster);
+  for (const auto& [id, group] : cluster.SelectAvailableGroups()) {
+    if (!predicate(group->GetBestReplica())) selection.groups.insert(id);
+  }
+  return selection;
+}
+
+// Returns the options of a report that waits, for at most `time_limit`, until every group has a
+// leader whose report satisfies `predicate`. What a former leader has applied is committed.
+CollectionOptions MakeLeaderPollOptions(const Invocation& invocation,
+                                        const ReplicaPredicate& predicate, Duration time_limit) {
+  const auto select = [predicate](const ClusterReport& cluster) {
+    return SelectLaggingGroups(cluster, predicate);
+  };
+  const auto is_sufficient = [predicate](const ClusterReport& cluster) {
+    // After a restart, this node may learn of a group only from a slow node's report.
+    return cluster.completeness.keys != KeyCoverage::kOwnerlessKeys &&
+           std::ranges::all_of(cluster.groups, [&](const auto& entry) {
+             return entry.second.IsAvailable() && predicate(entry.second.GetBestReplica());
+           });
+  };
+  return {.timeout = std::min(kReportTimeout, time_limit),
+          .retries = {time_limit, select, &invocation.step_timer},
+          .former_leaders = FormerLeaderPolicy::kAccept,
+          .is_sufficient = is_sufficient};
 }
 
 // Passes ok to `done` if every key has an available owner whose report satisfies `predicate`.
@@ -121,13 +150,12 @@ void CollectEstimates(const InvocationPointer& invocation, Duration period, std:
                       std::optional<std::uint64_t> lengthened_version, int attempt_count,
                       Callback<Result<RetentionCheck>> done) {
   // A leader reports an estimate only after a read barrier.
-  CollectionOptions options{
-      .retries = {kReportTimeout + kRetryPeriod, SelectElectingGroups, &invocation->step_timer},
-      .former_leaders = FormerLeaderPolicy::kAccept};
+  const ReplicaPredicate has_estimate = &wire::ReplicaReport::has_expiring_record_count;
+  CollectionOptions options = MakeLeaderPollOptions(*invocation, has_estimate, kRetryPeriod);
   options.request.set_proposed_cutoff_us(cutoff_us);
   const TimePoint start_time = invocation->context.runtime.Now();
   CheckOwners(
-      invocation, options, &wire::ReplicaReport::has_expiring_record_count,
+      invocation, options, has_estimate,
       [=, done = std::move(done)](const ClusterReport& cluster, const Status& coverage) mutable {
         const bool may_shorten =
             !lengthened_version || !IsLatestLoggedVersion(cluster, *lengthened_version);
@@ -195,30 +223,18 @@ bool HaveAvailableRangesLoggedVersion(const ClusterReport& cluster, std::uint64_
   return has_available_range;
 }
 
-RetrySelection SelectLaggingGroups(const ClusterReport& cluster, std::uint64_t version) {
-  RetrySelection selection = SelectElectingGroups(cluster);
-  for (const auto& [id, group] : cluster.SelectAvailableGroups()) {
-    const wire::ReplicaReport& leader = group->GetBestReplica();
-    if (!HasLoggedVersion(leader, version) || leader.is_expiry_suspended())
-      selection.groups.insert(id);
-  }
-  return selection;
-}
-
 // `logged_time` is when a report first found the version in all available ranges.
 void PollRetention(const InvocationPointer& invocation, const RetentionState& expected,
-                   Duration timeout, std::optional<TimePoint> logged_time,
-                   Callback<Result<std::string>> done) {
+                   std::optional<TimePoint> logged_time, Callback<Result<std::string>> done) {
   const std::uint64_t version = expected.setting_version;
   const TimePoint start_time = invocation->context.runtime.Now();
-  const RetryPolicy retries{
-      std::min(timeout + kRetryPeriod, invocation->deadline - start_time),
-      [version](const ClusterReport& cluster) { return SelectLaggingGroups(cluster, version); },
-      &invocation->step_timer};
-  // A version that a former leader has applied is committed.
+  const auto has_finished = [version](const wire::ReplicaReport& replica) {
+    return HasLoggedVersion(replica, version) && !replica.is_expiry_suspended();
+  };
+  const Duration time_limit = std::clamp<Duration>(
+      invocation->deadline - start_time - kPollInterval, kPollInterval, kRetryPeriod);
   CheckOwners(
-      invocation,
-      {.timeout = timeout, .retries = retries, .former_leaders = FormerLeaderPolicy::kAccept},
+      invocation, MakeLeaderPollOptions(*invocation, has_finished, time_limit),
       [version](const auto& replica) { return HasLoggedVersion(replica, version); },
       [=, done = std::move(done)](const ClusterReport& cluster, const Status& coverage) mutable {
         const TimePoint now = invocation->context.runtime.Now();
@@ -226,11 +242,9 @@ void PollRetention(const InvocationPointer& invocation, const RetentionState& ex
         const bool is_logged =
             versions.ok() && (coverage.ok() || HaveAvailableRangesLoggedVersion(cluster, version));
         logged_time = is_logged ? std::optional(logged_time.value_or(now)) : std::nullopt;
-        const bool is_last =
-            now + kPollInterval +
-                    std::max(now - start_time, std::min(2 * timeout, kReportTimeout)) >=
-                invocation->deadline ||
-            (is_logged && now - *logged_time >= kMaxWaitAfterLogging);
+        const bool is_last = now + kPollInterval + std::max(now - start_time, kMinPollTimeout) >=
+                                 invocation->deadline ||
+                             (is_logged && now - *logged_time >= kMaxWaitAfterLogging);
         const Status expiry = CheckNoExpiryIsSuspended(cluster);
         if (is_logged && coverage.ok() && expiry.ok() &&
             (is_last || HaveGroupsReachedCutoff(cluster, expected))) {
@@ -245,8 +259,7 @@ void PollRetention(const InvocationPointer& invocation, const RetentionState& ex
                         : "some ranges may keep their earlier period")));
         }
         invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
-          PollRetention(invocation, expected, std::min(2 * timeout, kReportTimeout), logged_time,
-                        std::move(done));
+          PollRetention(invocation, expected, logged_time, std::move(done));
         });
       });
 }
@@ -273,7 +286,7 @@ void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration peri
 void WaitUntilRetentionIsLogged(const InvocationPointer& invocation, const RetentionState& expected,
                                 Callback<Result<std::string>> done) {
   invocation->ScheduleStep(kFirstPollDelay, [=, done = std::move(done)]() mutable {
-    PollRetention(invocation, expected, kFirstPollTimeout, std::nullopt, std::move(done));
+    PollRetention(invocation, expected, std::nullopt, std::move(done));
   });
 }
 

@@ -141,6 +141,18 @@ TEST_P(StallingClusterTest, RetentionIsSetWithinFiveSecondsOfANodeStalling) {
   }
 }
 
+TEST_P(StallingClusterTest, RetentionIsSetWithinFiveSecondsWhileNodesKeepStalling) {
+  StartStalls(1s, 2500ms);
+  for (int day_count = 30; day_count > 20; --day_count) {
+    const TimePoint start_time = world_.Now();
+    const Result<json> result =
+        RunCommand("config-set", {{"retention", fmt::format("{}d", day_count)}});
+    ASSERT_TRUE(result) << result.error().ToString();
+    EXPECT_LT(world_.Now() - start_time, 5s);
+    world_.RunFor(day_count * 37ms);
+  }
+}
+
 // During every round of reports, some node does not answer.
 TEST_P(StallingClusterTest, ForcedRecoveryFinishesAndItsGroupsShareEachCensus) {
   constexpr std::size_t kLostCount = 3;

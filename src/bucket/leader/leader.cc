@@ -49,6 +49,7 @@ Leader::Leader(HostContext& host, Replica& replica, const GroupState& state)
   context_.is_follower_disk_full = IsFollowerDiskFull(context_);
   version_logger_.LogVersion();
   splitter_.Tick();
+  retention_cutoff_.ScheduleSettingProposal();
 }
 
 void Leader::HandOff(const KeyRegion& region, const GroupRoute& target, Callback<Status> done) {
