@@ -57,8 +57,11 @@ void CallQueue::FinishCall(std::size_t mutation_count) {
 }
 
 std::size_t CallQueue::ComputeCallLimit(Duration elapsed) const {
+  if (started_call_count_ >= kMaxUnpacedCalls) return kMaxMutationsPerIteration;  // Pacing applies.
   const bool had_backlog = iteration_duration_ > Duration{};
   if (elapsed <= kMaxIterationTime && !had_backlog) return kMaxMutationsPerIteration;
+  if (elapsed * kMaxMutationsPerIteration <= kMaxFullIterationTime * previous_call_count_)
+    return kMaxMutationsPerIteration;
   const auto count = static_cast<std::int64_t>(previous_call_count_) * kMaxIterationTime /
                      std::max(elapsed, Duration(1));
   return std::max(kMinCallsPerIteration, static_cast<std::size_t>(count));

@@ -32,6 +32,9 @@ class CallQueue {
   // a write takes an iteration, so longer ones would let every write miss its deadline.
   static constexpr Duration kMaxIterationTime = std::chrono::milliseconds(200);
   static constexpr std::size_t kMinCallsPerIteration = 16;
+  // A thread that would handle a full iteration in this time is only saturated. With fewer calls,
+  // it would send nearly as many requests, and become slower still.
+  static constexpr Duration kMaxFullIterationTime = std::chrono::milliseconds(500);
   // Such a thread refuses the calls that have waited for this many times their `max_delay`.
   static constexpr int kMaxDelaysBeforeRefusal = 2;
 

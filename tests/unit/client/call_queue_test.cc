@@ -106,6 +106,19 @@ TEST_F(CallQueueTest, ThreadThatLacksCpuTimeKeepsItsIterationsShortAndRefusesThe
   EXPECT_GT(refused_count, 5000);
 }
 
+TEST_F(CallQueueTest, SaturatedOrPacedThreadKeepsItsIterationsFull) {
+  PushCalls(6 * kIterationCalls);
+  // Pacing begins after four iterations.
+  for (const Duration iteration_time : {400ms, 400ms, 400ms, 900ms, 900ms, 900ms}) {
+    const std::size_t previous_count = started_count;
+    ASSERT_TRUE(world.RunUntil([&] { return started_count > previous_count; }));
+    EXPECT_EQ(started_count - previous_count, kIterationCalls);
+    machine.Pause();
+    world.RunFor(iteration_time);
+    machine.Resume();
+  }
+}
+
 TEST_F(CallQueueTest, CallsAreRefusedOnlyWhileTheBacklogExceedsTheirMaxDelay) {
   machine.Pause();
   PushCalls(1);
