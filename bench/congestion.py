@@ -28,7 +28,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=36, help="server processes")
     parser.add_argument("--seeds", type=int, default=12, help="nodes that every client is given")
     parser.add_argument("--writer-cores", type=int, default=3,
-                        help="each runs a process of writers; scans get one core, and nodes the rest")
+                        help="one process each; scans get one more core, and nodes the rest")
     parser.add_argument("--writers", type=int, default=500, help="clients that share the rate")
     parser.add_argument("--insert-rate", type=int, default=5000, help="per second")
     parser.add_argument("--scan-rate", type=int, default=40, help="per second")

@@ -12,6 +12,6 @@ node acknowledges, so it gets no new connection. If two hosts are in that state 
 because retries in a large cluster would otherwise meet one dropped connection after another. A replaced connection keeps its pending calls:
 closing it, as a lower `TCP_USER_TIMEOUT` does, would end an operator's command as `outcome_unknown` after a short loss of packets.
 
-**Cost:** New connections, with their TLS handshakes, after a client's link has dropped everything for half a second.
+**Cost:** That rule also replaced the connections of a congested client. They are now replaced only if one new connection is answered first: see [congested-clients](congested-clients.md).
 
 **Test:** `ForgottenConnectionTest`, and `test_get_succeeds_after_a_firewall_has_forgotten_the_connections` on real sockets.

@@ -11,6 +11,8 @@ a large result before it resumes the next caller.
 run on that thread, callers can submit faster than it can refuse, and the thread may get no CPU. A complete fix has to block or refuse on the caller's thread, which
 changes the contract of the `Async` methods.
 
+A thread that lacks CPU time now [bounds its iterations](congested-clients.md) to about 200 ms, which is still above the bound.
+
 **Failed attempt:** An `Async` write blocked while 16,384 refusals awaited their callbacks, for at most a fifth of `timeout`, since a callback may wait for the caller's lock.
 With a timeout of 2 s and 320,000 inserts/s, the longest call fell from 2.3 to 1.9 s if the I/O thread had a quarter of a core, and from 9.6 to 3.9 s with a ninth (one run each).
 That still misses the bound, and would stall event loops that call the client, so it was dropped. With two thirds of a core and running nodes, no call took over 1.3 s.

@@ -31,6 +31,18 @@ The mechanisms were measured only together. The previous build had not recovered
 
 A write counts in the second of its call, so the link's goodput includes writes that succeeded just after the fault. In the first 6 s of the fault it was 580 to 970.
 
+### Costs elsewhere
+
+Alternating runs of two builds that also differ in other work.
+
+| Benchmark, records/s | Before | After |
+|---|---|---|
+| `bench/bulk_loaders.py --records 1500000 --threads 4`, 4 loaders | 100,308; 98,605 | 104,118; 99,777 |
+| 256 loaders | 79,477; 76,838 | 81,851; 75,684 |
+| `bench/overload.py --threads 3 --writers 1000 --seconds 12 --factor 5`, thousands | 84; 96; 76; 74 | 79; 84; 96; 62 |
+
+Without the limit on an iteration's calls, the last row was 116 and 87. So that limit no longer applies while the thread paces its starts.
+
 ## What remains
 
 - **A congested link still loses connections.** The kernel ended 1,600 to 2,200 of 2,400, because one of their packets was dropped for 6 s (`TCP_USER_TIMEOUT`). Over half of all packets were dropped.

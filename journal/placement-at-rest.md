@@ -91,3 +91,11 @@ of the hot load once its leader had been overloaded for 3 s. It made almost thre
 | The lower hot load | 0; 2,583; 0; 87,236; 5,191; 0 | 57 |
 
 Seed 4 had no failure on an earlier build, under either of the first two rules. We have not found which change it depends on.
+The rules of clients and relays are not the cause: without them, seeds 1 to 4 fail alike. Two more rules only moved the failures to other seeds, and were dropped. Seeds 1 to 12, for 12 s each:
+
+| Build | Seeds with failures | Failed inserts | In the worst seed |
+|---|---|---|---|
+| 0.6.0 with the fixes of lost writes | 3 | 10,918 | 4,563 |
+| **Kept** | 6 | 52,248 | 44,545 |
+| Half the hot load, on any busy member | 6 | 83,943 | 30,961 |
+| Load transfers without congestion from a node with 1,000 writes/s and three times the threshold | 6 | 67,723 | 56,078 |
