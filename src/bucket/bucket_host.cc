@@ -1,5 +1,7 @@
 #include "bucket/bucket_host.h"
 
+#include <algorithm>
+
 #include "bucket/bucket_state_machine.h"
 #include "bucket/state/recovery_commands.h"
 #include "routing/wire_conversion.h"
@@ -10,6 +12,7 @@ namespace {
 
 constexpr Duration kTickInterval = std::chrono::seconds(1);
 constexpr Duration kClaimsBarrierTimeout = std::chrono::seconds(1);
+constexpr Duration kClaimsForwardTimeout = 2 * kClaimsBarrierTimeout;
 
 class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
  public:
@@ -169,6 +172,29 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
     context_.transport.Reply(token, reply, {});
   }
 
+  // The requester's link to the leader may be down. A recipient that forwards the request again is
+  // in a later term than this replica, so the request cannot loop.
+  void ForwardClaimsRequest(const GroupRoute& route, const wire::ClaimsRequest& request,
+                            ReplyToken token) {
+    const auto leader = std::ranges::find(route.members, route.leader, &Peer::id);
+    // Compatibility with 0.6.0: its followers answer too, and do not invalidate a planned repair.
+    if (leader == route.members.end() || leader->id == context_.membership.self().peer.id ||
+        !context_.membership.version_gate().IsFinalized()) {
+      return context_.transport.ReplyError(token, MakeNotLeaderStatus(route.group));
+    }
+    auto relay_reply = [this, token](const Result<Incoming>& incoming) {
+      if (!incoming) return context_.transport.ReplyError(token, incoming.error());
+      wire::ClaimsReply reply;
+      if (!incoming->ParseBody(reply)) {
+        return context_.transport.ReplyError(token, {StatusCode::kCorruption, "malformed claims"});
+      }
+      context_.transport.Reply(token, reply, {});
+    };
+    context_.transport.Call(*leader, MessageType::kListClaims, request, {}, kClaimsForwardTimeout,
+                            context_.guard.Wrap(std::move(relay_reply)));
+    context_.runtime.HitProbe("recovery.claims_forwarded");
+  }
+
   void HandleClaimsRequest(const Incoming& incoming) {
     wire::ClaimsRequest request;
     BucketStateMachine* group =
@@ -178,8 +204,7 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
           incoming.reply_token, {StatusCode::kUnavailable, "the node has no such replica"});
     }
     if (group->leader() == nullptr) {
-      return context_.transport.ReplyError(incoming.reply_token,
-                                           MakeNotLeaderStatus(GroupId{request.group()}));
+      return ForwardClaimsRequest(group->replica().GetRoute(), request, incoming.reply_token);
     }
     // The requester acts on the claims, which a change that a repair has planned would falsify.
     group->leader()->set_repair_id(0);

@@ -93,6 +93,28 @@ TEST_P(SurvivorSelectionTest, OldDiskOfTheSurvivorDoesNotRepeatTheRecovery) {
   EXPECT_EQ(cluster_.AddClient().Get(kKey).value_or("failed"), "new");
 }
 
+TEST_P(SurvivorSelectionTest, SurvivorConfirmsItsRangesWithoutALinkToAnotherLeader) {
+  ASSERT_NO_FATAL_FAILURE(ElectSoleSurvivor());
+  ASSERT_TRUE(
+      world_.RunUntil([&] { return FindReplica(members_[2])->GetRoute().members.size() == 3; }));
+  const GroupRoute route = FindReplica(members_[2])->GetRoute();
+  const auto other_leader = absl::c_find_if(others_, [&](std::size_t node) {
+    return !absl::c_any_of(route.members, [&](const Peer& member) {
+      return member.id == cluster_.node_id(node);
+    }) && cluster_.node(node)->context().membership.self().load.leader_count > 0;
+  });
+  ASSERT_NE(other_leader, others_.end());
+  ASSERT_EQ(world_.GetProbeCount("recovery.claims_sent"), 0);
+  // All members lose the link, so that no change of the recovered group's leader avoids it.
+  for (const Peer& member : route.members) {
+    world_.network().CutLink(cluster_.machine(*cluster_.FindNodeIndex(member.id)),
+                             cluster_.machine(*other_leader));
+  }
+  world_.RunFor(60s);
+  EXPECT_EQ(cluster_.AddClient().Get(kKey).value_or("failed"), "old");
+  EXPECT_GT(world_.GetProbeCount("recovery.claims_forwarded"), 0);
+}
+
 TEST_P(SurvivorSelectionTest, StatusNamesTheCommandThatARestartedSurvivorNeeds) {
   ASSERT_NO_FATAL_FAILURE(ElectSoleSurvivor());
   cluster_.machine(members_[2]).Crash();
