@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/harness/route_load.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -10,6 +11,11 @@ using namespace std::chrono_literals;
 
 class SteadyPlacementTest : public testing::Test {
  protected:
+  static constexpr int kScanCount = 3300;
+
+  explicit SteadyPlacementTest(std::uint64_t seed = 1)
+      : cluster_({.seed = seed, .node_count = 6}) {}
+
   void SetUp() override {
     ASSERT_TRUE(cluster_.Initialize().ok());
     cluster_.world().RunFor(10s);
@@ -17,8 +23,9 @@ class SteadyPlacementTest : public testing::Test {
 
   std::uint64_t GetProbeCount(const char* name) { return cluster_.world().GetProbeCount(name); }
 
-  // Stores 20 routes in one group, and then scans 3,300 times: every 3 ms, but at most 8 at once.
-  void ScanRoutes(Duration cost_per_frame) {
+  // Stores 20 routes in one group, and then starts a scan every 3 ms, unless `max_pending_count`
+  // are pending.
+  void ScanRoutes(Duration cost_per_frame, int max_pending_count) {
     RouteLoad load(cluster_, 30, 20);
     cluster_.world().RunFor(30s);
     load.Stop();
@@ -26,18 +33,20 @@ class SteadyPlacementTest : public testing::Test {
     for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
       cluster_.machine(index).cpu().SetCosts({.per_frame = cost_per_frame});
     }
-    for (int index = 0; index < 3300; ++index) {
-      ASSERT_TRUE(cluster_.world().RunUntil([this] { return pending_scan_count_ < 8; }, 10s));
+    for (int index = 0; index < kScanCount; ++index) {
+      ASSERT_TRUE(
+          cluster_.world().RunUntil([&] { return pending_scan_count_ < max_pending_count; }, 10s));
       ++pending_scan_count_;
       ScanOptions options = ScanOptions::ForPrefix(fmt::format("R{}/", index % 20));
       options.limit = 1;
       load.client().core().Scan(options, [this](const Result<ScanResult>& result) {
         --pending_scan_count_;
-        EXPECT_TRUE(result.has_value());
+        if (!result) ++failed_scan_count_;
       });
       cluster_.world().RunFor(3ms);
     }
-    cluster_.world().RunFor(5s);
+    cluster_.world().RunFor(6s);
+    ASSERT_EQ(pending_scan_count_, 0);
   }
 
   std::uint32_t GetLeaderCount(std::size_t index) {
@@ -45,18 +54,36 @@ class SteadyPlacementTest : public testing::Test {
   }
 
   int pending_scan_count_ = 0;
-  SimCluster cluster_{{.node_count = 6}};
+  int failed_scan_count_ = 0;
+  SimCluster cluster_;
 };
 
 TEST_F(SteadyPlacementTest, ReadsThatOneGroupSustainsMoveNothing) {
-  ScanRoutes(/*cost_per_frame=*/200us);
+  ScanRoutes(/*cost_per_frame=*/200us, /*max_pending_count=*/kScanCount);
+  EXPECT_EQ(failed_scan_count_, 0);
   EXPECT_EQ(GetProbeCount("handoff.commit_proposed"), 0);
 }
 
 TEST_F(SteadyPlacementTest, ReadsThatSaturateAGroupSpreadItsBuckets) {
-  ScanRoutes(/*cost_per_frame=*/1ms);
+  ScanRoutes(/*cost_per_frame=*/1ms, /*max_pending_count=*/8);
+  EXPECT_EQ(failed_scan_count_, 0);
   EXPECT_GT(GetProbeCount("placement.moved.relieve"), 2);
 }
+
+// The parameter is the seed.
+class OpenLoopOverloadTest : public SteadyPlacementTest,
+                             public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  OpenLoopOverloadTest() : SteadyPlacementTest(GetParam()) {}
+};
+
+TEST_P(OpenLoopOverloadTest, ReadsThatSaturateAGroupSucceedOnceItsBucketsHaveMoved) {
+  ScanRoutes(/*cost_per_frame=*/1ms, /*max_pending_count=*/kScanCount);
+  EXPECT_GT(GetProbeCount("placement.moved.relieve"), 2);
+  EXPECT_INTERMITTENT_KNOWN_BUG("read-overload-sustains-itself", failed_scan_count_ == 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OpenLoopOverloadTest, testing::Values(1, 9, 51));
 
 TEST_F(SteadyPlacementTest, LeaderThatStalledGetsNoLeadershipBackForTwoMinutes) {
   const RouteLoad load(cluster_, 100, 100);

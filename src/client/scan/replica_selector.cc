@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::uint64_t kReplicaCount = 3;
 constexpr std::size_t kMaxSamples = 4096;
+// A leader that has sent no load sample for longer may have failed.
+constexpr Duration kMaxLeaderSilence = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -75,10 +77,22 @@ bool ReplicaSelector::IsSaturated(NodeId node) const {
 
 const Peer* ReplicaSelector::FindReadableLeader(GroupId group) const {
   const Peer* leader = view_.FindLeader(group);
-  if (leader == nullptr || health_.GetSuspicion(*leader) != Suspicion::kNone) return nullptr;
-  // That is the leader itself only if all others are suspected.
+  if (leader == nullptr) return nullptr;
+  // No follower of a saturated group is faster, and its barrier would add to the leader's load.
+  // The client therefore leaves such a leader only if it has stopped answering.
+  const bool is_saturated =
+      absl::c_all_of(view_.FindRoute(group)->members,
+                     [this](const Peer& member) { return IsSaturated(member.id); });
+  const Suspicion suspicion = health_.GetSuspicion(*leader);
+  const bool is_only_queued =
+      is_saturated && suspicion == Suspicion::kSlow &&
+      samples_.at(leader->id).expiry_time - NodeHealth::kAvoidanceTime + kMaxLeaderSilence >
+          runtime_.Now();
+  if (suspicion != Suspicion::kNone && !is_only_queued) return nullptr;
+  // That is the leader itself only if all others are under more suspicion.
   const NodeId follower = ChooseFollower(group, 0).id;
-  return follower == leader->id || IsMuchSlower(leader->id, follower) ? nullptr : leader;
+  if (follower == leader->id) return nullptr;
+  return is_saturated || !IsMuchSlower(leader->id, follower) ? leader : nullptr;
 }
 
 const Peer& ReplicaSelector::ChooseFollower(GroupId group, std::uint64_t rank) const {

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "client/context.h"
 #include "client/node_health.h"
 #include "client/scan/early_hedge_budget.h"
 #include "unit/client/scan_checks.h"
@@ -192,6 +193,33 @@ TEST(EarlyHedgeBudgetTest, ShareIsAHalfWithSpareCapacityAndZeroAtSaturation) {
   EXPECT_NEAR(CountAffordableHedges(75, milliseconds(2)), 250, 2);
   EXPECT_EQ(CountAffordableHedges(85, milliseconds(2)), 0);
   EXPECT_EQ(CountAffordableHedges(60, milliseconds(30)), 0);  // The link is never idle.
+}
+
+TEST(ReadableLeaderTest, SlowLeaderOfASaturatedGroupIsReadWhileItAnswers) {
+  for (const std::uint32_t follower_busy_percent : {50, 98}) {
+    SimulatedWorld world(1);
+    const ClientOptions options{.seeds = {"seed:7000"}};
+    client::Context context(world.AddMachine().StartProcess(), options);
+    const GroupRoute route{.group = GroupId{1},
+                           .version = 1,
+                           .members = {{NodeId{1}, "node1:7000"},
+                                       {NodeId{2}, "node2:7000"},
+                                       {NodeId{3}, "node3:7000"}},
+                           .leader = NodeId{1},
+                           .term = Term{1}};
+    context.view.MergeRoute(route);
+    for (const Peer& member : route.members) {
+      wire::ReplyHeader header;
+      header.set_busy_percent(member.id == route.leader ? 100 : follower_busy_percent);
+      context.reads.replicas.RecordLoad(member.id, header);
+    }
+    const Peer& leader = route.members[0];
+    context.health.SuspectNode(leader, client::Suspicion::kSlow);
+    EXPECT_EQ(context.reads.replicas.FindReadableLeader(route.group) != nullptr,
+              follower_busy_percent == 98);
+    world.RunFor(milliseconds(250));
+    EXPECT_EQ(context.reads.replicas.FindReadableLeader(route.group), nullptr);
+  }
 }
 
 TEST(LateAnswerTest, NodeIsAvoidedForLongerAfterEachSeparateStall) {
