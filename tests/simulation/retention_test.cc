@@ -27,7 +27,7 @@ std::size_t CountReplicasWithBuckets(const SimCluster& cluster) {
 // A client may fetch the index for the first time at any moment, which is one step and no growth.
 // `fetched_entry_count` is set to that step, and is not counted.
 // The first group may also divide its range at any moment. Each replica that then has a bucket has
-// a deduplication entry for the client, so those bytes are counted per replica.
+// a deduplication entry for the client, so those bytes are also counted per replica.
 ResourceUsage AccumulateUsage(SimCluster& cluster, const SimClient& client, int period_count,
                               double& fetched_entry_count) {
   const auto count_entries = [&] {
@@ -46,9 +46,10 @@ ResourceUsage AccumulateUsage(SimCluster& cluster, const SimClient& client, int 
     for (std::size_t index = 0; index < cluster.node_count(); ++index) {
       usage["disk_bytes"] += cluster.machine(index).disk().GetUsedBytes();
       for (const auto& family : cluster.node(index)->context().metrics.registry().Collect()) {
-        const bool is_per_replica = family.name == "rpstore_deduplication_bytes";
-        usage[family.name] += family.metric.at(0).gauge.value /
-                              (is_per_replica ? CountReplicasWithBuckets(cluster) : 1);
+        const double value = family.metric.at(0).gauge.value;
+        usage[family.name] += value;
+        if (family.name == "rpstore_deduplication_bytes")
+          usage["deduplication_bytes_per_replica"] += value / CountReplicasWithBuckets(cluster);
       }
     }
   }
@@ -80,10 +81,13 @@ TEST_P(RetentionClusterTest, UsageLevelsOffOverTwentyPeriodsAndFallsWhenWritesSt
   const ResourceUsage early = AccumulateUsage(cluster, load.client(), 5, fetched_entry_count);
   AccumulateUsage(cluster, load.client(), 5, fetched_entry_count);
   const ResourceUsage late = AccumulateUsage(cluster, load.client(), 5, fetched_entry_count);
+  // A division would hide a leak in the bytes per replica, but `scatter` makes none.
+  const char* deduplication_name =
+      GetParam() == "scatter" ? "rpstore_deduplication_bytes" : "deduplication_bytes_per_replica";
   // Anything that grows with the ingested bytes has a ratio of 2.3.
-  for (const char* name : {"rpstore_led_buckets", "rpstore_index_entries",
-                           "rpstore_storage_memtable_bytes", "rpstore_storage_cache_bytes",
-                           "rpstore_deduplication_bytes", "disk_bytes", "image_entries"}) {
+  for (const char* name :
+       {"rpstore_led_buckets", "rpstore_index_entries", "rpstore_storage_memtable_bytes",
+        "rpstore_storage_cache_bytes", deduplication_name, "disk_bytes", "image_entries"}) {
     EXPECT_LT(late.at(name) / early.at(name), 1.3) << name;
   }
 
