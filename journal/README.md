@@ -191,6 +191,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
 - [missed-retirement-stops-recovered-group](bug-missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
 - [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
+- [read-overload-sustains-itself](bug-read-overload-sustains-itself.md): An open-loop read overload outlasts the handoffs that relieve it (partly fixed).
 - [recovered-group-keeps-old-cutoff](bug-recovered-group-keeps-old-cutoff.md): A recovered group briefly refuses old keys although retention is none (open).
 - [recovery-misses-unknown-node](bug-recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
 - [released-address-binds-foreign-cluster](bug-released-address-binds-foreign-cluster.md): One foreign seed wins if another seed has the address of its stopped node (partly fixed).
@@ -226,6 +227,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [boot-clock-stops-service](bug-boot-clock-stops-service.md): A TLS node that boots before its clock is set is never restarted.
 - [broadcast-client-keeps-only-seeds](bug-broadcast-client-keeps-only-seeds.md): With `addressing broadcast`, a client fails once its seeds are down.
 - [broadcast-import-no-retry](bug-broadcast-import-no-retry.md): With `addressing broadcast`, import did not retry an unreachable range.
+- [broken-link-withholds-ranges](bug-broken-link-withholds-ranges.md): One broken link kept a recovered group's ranges withheld (fixed).
 - [burst-deposes-leader](bug-burst-deposes-leader.md): A burst of client packets that outlasted the election timeout deposed a working leader.
 - [busy-client-keeps-removed-contacts](bug-busy-client-keeps-removed-contacts.md): After all machines were replaced, an open client had one live contact.
 - [clock-fetch-reads-as-overload](bug-clock-fetch-reads-as-overload.md): A first put that ran out of time blamed an overload (fixed).

@@ -103,7 +103,7 @@ Six simulated nodes pay 1 ms per frame, and one client sends 330 scans a second 
 Requests without a hedge token counted as failed after at most 625 ms, and were retried up to 3.5 times per scan. They now wait for half of the timeout while their group reports saturation.
 On eight schedules, 951 of 26,400 scans then failed instead of 3,437, on three schedules instead of four.
 
-**The rest is open.** In the worst of them, only a third of the later scans were leader reads. A client leaves a slow leader for a follower, whose barrier takes more frames, which probably keeps the group saturated.
+[read-overload-sustains-itself](bug-read-overload-sustains-itself.md) has a second cause, and what remains.
 
 ## A rarely used connection
 
