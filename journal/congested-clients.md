@@ -31,6 +31,8 @@ The mechanisms were measured only together. The previous build had not recovered
 
 A write counts in the second of its call, so the link's goodput includes writes that succeeded just after the fault. In the first 6 s of the fault it was 580 to 970.
 
+With `zone-kill`, `zone-pause` and `zone-cut-off`, no insert failed (one run each). With `quorum-loss`, the longest write took 5,053 ms of its 5 s timeout, including the generator's own delay.
+
 ### Costs elsewhere
 
 Alternating runs of two builds that also differ in other work.
@@ -41,7 +43,7 @@ Alternating runs of two builds that also differ in other work.
 | 256 loaders | 79,477; 76,838 | 81,851; 75,684 |
 | `bench/overload.py --threads 3 --writers 1000 --seconds 12 --factor 5`, thousands | 84; 96; 76; 74 | 79; 84; 96; 62 |
 
-Without the limit on an iteration's calls, the last row was 116 and 87. So that limit no longer applies while the thread paces its starts.
+Without the limit on an iteration's calls, the last row was 116 and 87. So that limit no longer applies while the thread paces its starts, after which the row was 83 and 93.
 
 ## What remains
 
