@@ -163,8 +163,15 @@ TEST(LeaderReadCopyTest, ConfirmationOfASupersededFollowerIsDiscarded) {
     copy.CutPower();
     copy.disk().RestoreImage(original.disk().CopyImage());
     for (const auto* peer : {&leader, &other, &copy}) network.CutLink(original, *peer);
+    const Replica& replica = cluster.FindLeader("key")->replica();
+    const NodeId follower = cluster.node_id(scenario.replicas[follower_rank]);
+    const Verification verification = replica.GetVerificationRecord(follower);
     ASSERT_TRUE(cluster.StartNode(copy_index).ok());
-    scenario.world.RunFor(seconds(5));
+    // Seconds later, balancing could have given the leadership to the copy, which leads no group.
+    ASSERT_TRUE(scenario.world.RunUntil(
+        [&] { return verification.IsSupersededBy(replica.GetVerificationRecord(follower)); }));
+    scenario.world.RunFor(milliseconds(200));
+    ASSERT_TRUE(replica.IsLeader());
 
     leader.Pause();
     for (const auto* peer : {&other, &copy}) network.CutLink(leader, *peer);
