@@ -44,6 +44,8 @@ Alternating runs of two builds that also differ in other work.
 | `bench/overload.py --threads 3 --writers 1000 --seconds 12 --factor 5`, thousands | 84; 96; 76; 74 | 79; 84; 96; 62 |
 
 Without the limit on an iteration's calls, the last row was 116 and 87. So that limit no longer applies while the thread paces its starts, after which the row was 83 and 93.
+Nor does it apply if 4,096 calls would take at most 500 ms. With 1,000 clients per thread and 240,000 inserts a second offered, full iterations took 100 to 420 ms. The limit split them,
+into 3,804, 292, 695, 1,288 and 479 calls in one trace, because a short remainder was charged for the replies to its predecessor. That exception's effect on goodput is unproven: on the loaded machine, every build varied between about 20,000 and 80,000.
 
 ## What remains
 
