@@ -42,8 +42,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--stall-seconds", type=float, default=2.5, help="the longest stall")
     parser.add_argument("--calls", type=int, default=30, help="of `status`; a fifth for retention")
     parser.add_argument("--timeout", type=int, default=180, help="seconds for each recovery")
-    parser.add_argument("--outage-seconds", type=int, default=45,
-                        help="length of the load around each `node confirm-disks`")
+    parser.add_argument("--outage-seconds", type=int, default=90,
+                        help="length of the load around each outage and its recovery")
     return parser.parse_args()
 
 
@@ -112,10 +112,6 @@ class ControlPlaneBenchmark:
         return f"{format_durations(durations)}, exit statuses {exit_statuses}"
 
     def _confirm_disks(self, lost_nodes: Sequence[Node], rebooted_nodes: Sequence[Node]) -> str:
-        """The load runs from before the power loss until after the command."""
-        self._load = self._cluster.start_bench("--resume", self._load.report_path, "--duration",
-                                               f"{self._options.outage_seconds}s")
-        time.sleep(10)
         group_count = self._cut_power(lost_nodes, rebooted_nodes)
         assert "rpstore node confirm-disks" in self._cluster.run_command("status").stdout
         start_time, start_unix_seconds = time.monotonic(), time.time()
@@ -134,7 +130,7 @@ class ControlPlaneBenchmark:
         group_count = self._cut_power(self._lost_nodes, self._cluster.nodes)
         addresses = [node.address for node in self._lost_nodes]
         with self._stall_nodes():
-            start_time = time.monotonic()
+            start_time, start_unix_seconds = time.monotonic(), time.time()
             cpu_seconds = self._cluster.measure_cpu_seconds()
             for command_count in itertools.count(1):
                 result = self._cluster.run_command("node", "remove", "--dead", "--accept-data-loss",
@@ -144,12 +140,17 @@ class ControlPlaneBenchmark:
             command_seconds = time.monotonic() - start_time
             outcome = self._wait_until_available(start_time)
             cpu_seconds = self._cluster.measure_cpu_seconds() - cpu_seconds
+        failures = describe_failures(self._load.wait_for_report(), start_unix_seconds)
         return (f"{group_count} groups waited; {command_count} commands took "
                 f"{command_seconds:.1f} s; {outcome} after the first one's start, of which up to "
-                f"{LEASE_SECONDS} s are the lease; the nodes used {cpu_seconds:.0f} CPU-seconds")
+                f"{LEASE_SECONDS} s are the lease; {failures}; "
+                f"the nodes used {cpu_seconds:.0f} CPU-seconds")
 
     def _cut_power(self, lost_nodes: Sequence[Node], rebooted_nodes: Sequence[Node]) -> int:
-        """Returns the number of groups that stay unavailable."""
+        """Starts a load that outlasts the outage. Returns the number of unavailable groups."""
+        self._load = self._cluster.start_bench("--resume", self._load.report_path, "--duration",
+                                               f"{self._options.outage_seconds}s")
+        time.sleep(10)
         stopped_nodes = {*lost_nodes, *rebooted_nodes}
         for node in stopped_nodes:  # All at once, or the others would fail over.
             node.pause()
