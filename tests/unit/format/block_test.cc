@@ -252,11 +252,14 @@ TEST(ColumnCodecTest, KernelsFormatDigitsExactly) {
 TEST(ColumnCodecTest, KeysThatDoNotAscendAreRejected) {
   for (const std::string& middle : {std::string(), std::string(20, 'm')}) {
     std::vector<std::string> keys;
-    for (int number = 0; number < 40; ++number)
+    keys.reserve(40);
+    for (int number = 0; number < 40; ++number) {
       keys.push_back(fmt::format("key{}{}{:02}", number / 10, middle, number));
+    }
     for (const int source_index : {14, 13}) {
       keys[15] = keys[source_index];
       std::vector<Entry> entries;
+      entries.reserve(keys.size());
       for (const std::string& key : keys) entries.push_back({key, "value"});
       const Slice block = EncodeBlock(entries, BlockCodec::kColumns);
       ASSERT_EQ(ParseBlockHeader(block.view())->codec, BlockCodec::kColumns);
