@@ -171,8 +171,8 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [b5-round-exceeds-read-budget](bug-b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes` (partly fixed).
 - [b6-retries-end-before-timeout](bug-b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
 - [blocked-port-keeps-leader](bug-blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them (partly fixed).
-- [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes.
 - [concurrent-streams-fail-on-slow-link](bug-concurrent-streams-fail-on-slow-link.md): Many streams of one client time out together on a slow link (open).
+- [erased-value-stays-in-log](bug-erased-value-stays-in-log.md): An erased value stays readable in the write-ahead log (open).
 - [existing-buckets-exceed-memory](bug-existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
 - [expired-write-lands-after-pause](bug-expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
 - [failing-leader-blocks-group](bug-failing-leader-blocks-group.md): A leader that could not write its segment files blocked its group (partly fixed).
@@ -191,6 +191,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
 - [missed-retirement-stops-recovered-group](bug-missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
 - [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
+- [python-call-ignores-sigint](bug-python-call-ignores-sigint.md): Ctrl-C does not end a blocked Python call before its timeout (open).
 - [read-overload-sustains-itself](bug-read-overload-sustains-itself.md): An open-loop read overload outlasts the handoffs that relieve it (partly fixed).
 - [recovered-group-keeps-old-cutoff](bug-recovered-group-keeps-old-cutoff.md): A recovered group briefly refuses old keys although retention is none (open).
 - [recovery-misses-unknown-node](bug-recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
@@ -238,6 +239,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [closed-standard-input](bug-closed-standard-input.md): `import -` hung if standard input was closed.
 - [columns-blank-after-whitespace](bug-columns-blank-after-whitespace.md): Columns are empty for a JSON value that starts with whitespace.
 - [columns-id-is-blank](bug-columns-id-is-blank.md): `--columns id,name` exported an empty `id` column.
+- [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes.
 - [config-set-waits-for-silent-node](bug-config-set-waits-for-silent-node.md): With one of three nodes silent, `config set` took 9 to 12 s.
 - [confirmer-ignores-hidden-groups](bug-confirmer-ignores-hidden-groups.md): A recovered group confirmed a stale range while a learner held the newer copy.
 - [corruption-report-ignored](bug-corruption-report-ignored.md): Nodes ignored a client's report of a damaged block.
@@ -262,6 +264,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [deleted-lock-corrupts-wal](bug-deleted-lock-corrupts-wal.md): After `lock` was deleted, a second process overwrote the live log.
 - [denied-batch-holds-credits](bug-denied-batch-holds-credits.md): Forbidden batches held the credits of authorized clients.
 - [disk-alert-after-refusals](bug-disk-alert-after-refusals.md): `RpstoreDiskFillsSoon` stays silent while a slowly filling disk stops all writes.
+- [distant-client-keeps-dropped-connections](bug-distant-client-keeps-dropped-connections.md): A distant TLS client failed after a firewall had forgotten its connections (fixed).
 - [download-differs-from-page](bug-download-differs-from-page.md): The dashboard's download had other rows than the page.
 - [download-escapes-bytes](bug-download-escapes-bytes.md): The dashboard's CSV had `\xNN` where the API's has the byte.
 - [drain-cancel-is-lost](bug-drain-cancel-is-lost.md): `node drain --cancel` exited with 0, but the node stayed draining.
@@ -306,6 +309,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [http-wrong-path-reads-as-absent](bug-http-wrong-path-reads-as-absent.md): A wrong base path answered `not_found`, like an absent key.
 - [hung-disk-never-replaced](bug-hung-disk-never-replaced.md): A replica whose disk hung was never replaced.
 - [hung-syncs-look-healthy](bug-hung-syncs-look-healthy.md): With two hung disks, `status`, the alerts and `safe-to-stop` reported health.
+- [idle-host-slows-disk-timeouts](bug-idle-host-slows-disk-timeouts.md): In an idle cluster, a member with a failing disk was replaced six times too late (fixed).
 - [import-encodings](bug-import-encodings.md): Import dropped a last letter, and stopped at a repeated byte order mark or an undecodable line.
 - [inbound-loss-delays-resignation](bug-inbound-loss-delays-resignation.md): A leader that received no packets kept its followers for 2.5 s.
 - [initial-retention-acknowledges-expired](bug-initial-retention-acknowledges-expired.md): After `init --retention`, an expired key was acknowledged and then vanished (fixed).
@@ -337,7 +341,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k29-weakened-tests](bug-k29-weakened-tests.md): Two tests had lost their strict case.
 - [k3-empty-volumes-lose-writes](bug-k3-empty-volumes-lose-writes.md): Nodes that booted without their volumes took over, and the returning volumes lost writes.
 - [k30-library-soname](bug-k30-library-soname.md): A program built for an earlier librpstore loaded a later one and crashed.
-- [zone-outage-blocks-spread](bug-zone-outage-blocks-spread.md): No range moved or spread while one of three zones was down.
 - [k31-late-relief](bug-k31-late-relief.md): Placement moved one more range although the load only alternated between two spread routes.
 - [k31-old-checkpoint-probe](bug-k31-old-checkpoint-probe.md): The audit's `old-checkpoint` scenario sometimes missed its probe.
 - [k31-unconfirmed-relay](bug-k31-unconfirmed-relay.md): A leader assigned a stopped node as a relay although others had answered.
@@ -405,8 +408,10 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [plain-dead-removal-discards-intact-copy](bug-plain-dead-removal-discards-intact-copy.md): Plain `node remove --dead` discarded the last intact copy.
 - [previous-address-binds-foreign-cluster](bug-previous-address-binds-foreign-cluster.md): One foreign seed won if its cluster had once had another seed's address.
 - [python-huge-arguments](bug-python-huge-arguments.md): `timeout=inf` and `limit=2**64` raised errors that are no `rpstore.Error`.
+- [python-tls-crash-at-exit](bug-python-tls-crash-at-exit.md): A Python program with an active TLS client could crash at exit (fixed).
 - [queued-upload-lands-late](bug-queued-upload-lands-late.md): A write that waited for HTTP memory ran long after its caller had closed.
 - [range-alert-silent-after-restart](bug-range-alert-silent-after-restart.md): `RpstoreRangeUnavailable` stayed silent after a restart of all nodes.
+- [read-position-misses-refused-range](bug-read-position-misses-refused-range.md): A read position did not cover the refused part of a scattered range (fixed).
 - [reads-exceed-memory-limit](bug-reads-exceed-memory-limit.md): HTTP reads of values that expand in JSON exceeded `--memory-limit`.
 - [reads-stall-on-removed-nodes](bug-reads-stall-on-removed-nodes.md): Reads time out in a healthy cluster when the cached replicas are gone.
 - [readyz-between-fetches](bug-readyz-between-fetches.md): `/readyz` succeeded between a voter's failed attempts to fetch its replica.
@@ -430,6 +435,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [repair-omits-lost-source](bug-repair-omits-lost-source.md): `repair` did not say that the source of a staged copy was lost.
 - [repair-onto-full-disk](bug-repair-onto-full-disk.md): A rebuild or a drain moved replicas onto a full disk, and every write was then refused.
 - [repair-restarts-retention-cutoff](bug-repair-restarts-retention-cutoff.md): A recreated range kept and accepted expired records.
+- [repeated-generation-reuses-terms](bug-repeated-generation-reuses-terms.md): Replicas differed silently if a confirmed old disk predated an earlier `confirm-disks` (fixed).
 - [repeated-hour-is-ambiguous](bug-repeated-hour-is-ambiguous.md): The dashboard showed the repeated hour of a clock change twice.
 - [repeated-retention-outranks-later](bug-repeated-retention-outranks-later.md): A repeated, unconfirmed retention overrode a later, longer one.
 - [repeated-retention-outranks-logged](bug-repeated-retention-outranks-logged.md): A repeated `config set retention` deleted records without `--accept-data-loss`.
@@ -498,6 +504,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [thread-limit-abort](bug-thread-limit-abort.md): A large scan aborts the application if a decode thread cannot start.
 - [three-nodes-scan-serially](bug-three-nodes-scan-serially.md): On three nodes, a new client's scan of thousands of buckets timed out.
 - [three-of-four-wait-after-restart](bug-three-of-four-wait-after-restart.md): With one machine of four off, a restart of the other three stopped all service.
+- [tied-seeds-wait-for-silent-one](bug-tied-seeds-wait-for-silent-one.md): A new TLS client failed although two of its seeds agreed (fixed).
 - [time-of-day-bound](bug-time-of-day-bound.md): `--since 06:00` with a future `--until` started today.
 - [time-range-read-as-offset](bug-time-range-read-as-offset.md): `--since 06:00-09:00` selected everything from 15:00 UTC on (fixed).
 - [time-zone-memory-leak](bug-time-zone-memory-leak.md): Each distinct `time_zone` of an HTTP scan stayed in memory.
@@ -520,6 +527,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [untimed-keys-in-time-queries](bug-untimed-keys-in-time-queries.md): A query by time selected keys that have no time.
 - [upgrade-full-disk](bug-upgrade-full-disk.md): The first start after an upgrade from 0.4.0 failed on a full disk.
 - [uppercase-month-is-minutes](bug-uppercase-month-is-minutes.md): `erase-range --until "6M ago"` meant six minutes.
+- [vector-subtraction-overflows](bug-vector-subtraction-overflows.md): The AVX2 digit kernel had a signed overflow (fixed).
 - [verify-missing-report](bug-verify-missing-report.md): `verify` crashed its node when a replica outside the route stood in for a silent member.
 - [waiting-node-stores-other-cluster](bug-waiting-node-stores-other-cluster.md): A node whose `--join` named one cluster held replicas of another (fixed).
 - [wal-damage-no-alert](bug-wal-damage-no-alert.md): Damage in the log was counted by no metric.
@@ -530,3 +538,4 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [write-during-retention-check](bug-write-during-retention-check.md): The check of a shorter retention missed concurrent writes.
 - [writer-misses-new-addresses](bug-writer-misses-new-addresses.md): A busy writer never learns its followers' new addresses.
 - [yearless-date-erases-history](bug-yearless-date-erases-history.md): The time of day of a date without a year was read as its year (fixed).
+- [zone-outage-blocks-spread](bug-zone-outage-blocks-spread.md): No range moved or spread while one of three zones was down.

@@ -1,4 +1,4 @@
-# restart-drops-unwritten-copy: A restart loses a retained copy that the disk has refused
+# restart-drops-unwritten-copy: A restart loses a retained copy that the disk has refused (partly fixed)
 
 **Symptom.** A forced recovery or `repair` does not wait for its [retained copy](retained-copies.md). If the disk refuses the copy, it exists only as pinned files and a log in memory, and is retried every 2 s.
 A restart drops it. `status` warned, but `safe-to-stop` approved the stop.
