@@ -703,7 +703,20 @@ instead of about 30. One idle client's insert ended as `outcome_unknown` across 
 
 Everything here ran on the programs of c388787; later commits change only tests and text. The machine had 32 cores and, unless called idle, a load of 45 to 240.
 
-**History.** [The guarantees](../docs/guarantees.md#audit) have the totals. The independent model-run check used an extension of the harness above, whose checker caught its 11 planted errors.
+**Totals.** There were two checks: `tests/audit/run.sh`, without the scenarios for relays and `gather`, and an independent model-run check with its own recorder and checker.
+The latter had 673 faults, among them 274 power losses on a FUSE file system that drops unsynced data and 34 forced recoveries, and also covered TLS, relays and gathers.
+
+| Measure | `tests/audit` | Independent check |
+|---|---|---|
+| Runs | 5 | 28 |
+| Recorded operations | 2,843,581 | 27.7 million, of which 8.0 million ended as `overloaded` |
+| Lost writes and wrong reads | 0 | 0 |
+| Requests that succeeded without a quorum | 0 of 9,665 | Not counted |
+| Library and command-line requests with the default timeout that failed with one node down | 0 of 181,088 | 0 of about 996,000 |
+| Writes that retention refused wrongly (`recovered-group-keeps-old-cutoff`) | 0 | 16 |
+| Library calls later than guarantee 24 allows | 11, which failed two runs | 180 |
+
+**History.** The independent model-run check used an extension of the harness above, whose checker caught its 11 planted errors.
 Its 673 faults included 85 retention commands, 77 address changes, 38 damaged or missing files, 29 rolled-back or wiped disks, and 19 failing or full disks. It found
 [recovered-group-keeps-old-cutoff](bug-recovered-group-keeps-old-cutoff.md). It cannot see late expiry, or erasure by an outdated period during a recovery.
 

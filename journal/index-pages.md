@@ -19,7 +19,7 @@ Option 1 was rejected on paper, not built, for four reasons:
   returns.
 - It reuses less than it seems to. Overlaying intervals by epoch is not a put, so the bucket state
   machine would need a second kind of write, and every key would need a key-space prefix.
-- It syncs a hint to two disks. With 32 KiB buckets the customer's load makes about 3,700 splits a
+- It syncs a hint to two disks. With 32 KiB buckets the whole load makes about 3,700 splits a
   second (60 MB/s over 16 KiB), each an extra replicated write on the page of a hot route.
 - A page would be unwritable during its group's election, just when owners change.
 

@@ -4,6 +4,40 @@ They come from 32-vCPU AMD EPYC virtual machines with 125 GiB of memory and one 
 loopback TCP, with three replicas and fsync. Servers and the load generator share the machine and the disk. Nothing else ran on it, except
 where a section says so. `a (b-c)` is the median and range of three runs. After the first section, some figures are of development builds before 0.4.0.
 
+## The released 0.5.0 against 0.4.0
+
+Each figure is the median of four alternating runs of 0.5.0, with the worst in parentheses.
+
+| 16 one-core nodes, 5,000 writers, 300,000 unbatched inserts/s and 2,000 scans/s | Figure | 0.4.0 |
+|---|---|---|
+| Failed inserts, of 4.5 million | 0 (0) | 0 (0) |
+| Scan p99, with about 600 samples in the largest class | 14 / 18 / 32 / 36 (16 / 21 / 38 / 49.6) ms | 16 / 20 / 45 / 45 (23 / 27 / 71 / 77) |
+| Insert p50; p99 | 65 (92); **174** (319) ms | 21 (29); 277 (556) |
+| Server cores in use; the load generator's, of 16 | 11.7 (11.9); 14.6 (15.0) | 12.2 (12.7); 14.1 (14.1) |
+
+The load generator is nearly saturated, so these latencies follow the host. [In another series](insert-cpu.md#results), two of three runs had a scan p99 over 50 ms, and one of three of 0.4.0.
+
+The next table uses `full_load.py --nodes 8` with `FULL_INSERT_RATE` and `FULL_SCAN_RATE` set to its rates.
+
+| 8 one-core nodes, 75,000 unbatched inserts/s and 1,500 scans/s | Figure | 0.4.0 |
+|---|---|---|
+| Scan p99 of the largest class | 11.7 (15.4) ms | 12.9 (14.8) |
+| Server cores in use | 4.0 (4.1) | 4.0 (4.3) |
+| Insert p99, with [rounds](../docs/replication.md#batching) of up to 32 ms instead of 8 | 43 (45) ms | 19 (24) |
+
+| Three nodes; CPU time is summed over them | Figure | Server CPU per record | 0.4.0 |
+|---|---|---|---|
+| Unbatched inserts from 5,000 writers, in a closed loop | 148,000/s (132,000); p99 **85** ms | **27.9** (29.8) µs | 195,000/s; 63 ms; 25.0 µs |
+| The same on one route's tail | 187,000/s (159,000); p99 54 ms | **24.3** (26.4) µs | 210,000/s; 50 ms; 21.9 µs |
+| Batches of 100 | 686,000/s (662,000); p99 **182** ms | **8.0** (8.4) µs | 884,000/s; 96 ms; 6.8 µs |
+| Disk per record and replica, without logs, 13 s after a preload of a million | 54.4 (54.8) B | | 56.4 B |
+| 40 scans of 50,000 records a second, at 52 B per record | p99 15.1 (15.4) ms | 137 (169) ns | 13.2 ms; 141 ns |
+| 200 scans/s on one-core nodes | p99 3 / 4 / 6 / 8 (4 / 4 / 7 / 9) ms | | |
+| The same beside an import of 412,000 records/s | p99 15 / 15 / 35 / 34 (16 / 18 / 35 / **52**) ms | | |
+
+**On three saturated nodes, an unbatched insert costs 11 to 12% more server CPU time than in 0.4.0, and a batched one 18%,** where the target is at most 10%.
+[Another entry](insert-cpu.md#050-against-040) has the known causes.
+
 ## Against 0.5.0
 
 Three alternating runs of each, in order, with the commands of [the performance page](../docs/performance.md#one-machine). The first pair of the whole

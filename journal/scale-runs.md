@@ -71,7 +71,7 @@ preference for leaders) were not needed as an explanation. Two other things were
   period, as does every other thread that opens a socket. A loop of `dup` showed stalls of 15 to 68 ms at descriptors 256, 512 and
   so on up to 16,384. A burst crosses nine such bounds, and one client's first wide scan crosses four. No profile shows it,
   since nothing runs. An event loop now grows the table once, when it is created.
-- **Idle priority is not idle.** A session's scheduler weight is divided among its busy CPUs, so on 32 cores our 600 processes had
+- **Idle priority is not idle.** A Linux autogroup's scheduler weight is divided among its busy CPUs, so on 32 cores our 600 processes had
   only about twice the weight of a build at nice 19. With the run's own weight raised, 225 nodes on 12 cores gave 27 and 40 ms at a load
   average of 210.
 
