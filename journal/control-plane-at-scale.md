@@ -26,12 +26,45 @@ Before `upgrade finalize`, each node is its own coordinator.
 
 **`status`** waits 1.3 s, and then asks the voters of the electing groups again.
 
-**Retention** polls with a timeout of 300 ms, and then asks only the groups that lag. A leader checks its records as soon as it has logged the period.
+**Retention** needs only the leaders. Its reports classify the replies every 100 ms, ask the voters of the groups that lag or elect, and end once every group's leader has confirmed.
+Unanswered calls stay pending, so a slow node still counts. A leader checks its records as soon as it has logged the period, and a new leader logs it without waiting for its first tick.
 
-## Results
+## Results on 600 and 1,000 processes
+
+`bench/control_plane.py --nodes N --directory /dev/shm` on an otherwise idle 32-vCPU AMD EPYC virtual machine, under its checked load of 500 inserts and 5 scans a second.
+Once a second, a random node of one zone pauses for up to 2.5 s. Each cell is one model-run run: 25 calls of `status`, or five of retention. Every such call succeeded, and every read-back found all records.
+
+| | Target | 600 processes | 1,000 processes |
+|---|---|---|---|
+| `status`: median; longest | 2 s | 0.86 s; 1.62 s | 1.60 s; **2.14 s** |
+| `status`: calls that reported an unavailable range | 0 | 0 | 0 |
+| Retention without stalls: median; longest | 5 s | 0.87 s; 1.24 s | 2.64 s; 3.62 s |
+| Retention with stalls | 5 s | 1.63 s; 1.89 s | 3.73 s; **5.83 s**, two calls over 5 s |
+| Forced recovery of 72 groups, from the command's start until every range serves | 60 s after the lease's end | 28.9 s, of which the command took 18.3 s | No result |
+
+The lost nodes had been off for over 15 s when the recovery began, so it waited only for the rest of their leases. On 1,000 processes, our time limit ended the script before it had printed the result,
+while it waited for a load of 90 s that had started about 125 s earlier. Why that load had not exited is unknown.
+
+The times depend on the CPU that the processes share. With 600 on 16 cores, beside a second such cluster, `status` took up to **2.54 s** (20 calls, no false alarm), and retention without the poll of the
+leaders took 3.8 s in the median even without stalls. We did not profile the misses. Each change of retention makes every node save its view six times, which is a likely cause at 1,000.
+
+### Polling the leaders
+
+Before this change, the estimate waited up to 2 s for every node. A retry waited for the stalled leader until its timeout, although a successor had been elected, and a poll gave up after 1.3 s and
+forgot the groups that had confirmed. The commits before and after it, with the new leader's proposal included; median and longest:
+
+| | Before | After |
+|---|---|---|
+| 600 processes, with stalls | 3.73 s; 6.34 s | 1.63 s; 1.89 s |
+| 600 processes, without | 0.98 s; 1.39 s | 0.87 s; 1.24 s |
+| 30 processes on a busy host, with stalls, ten calls, both builds at once | 2.10 s; 4.38 s, and one call refused | 0.95 s; 1.95 s |
+
+It costs the node that runs the command ten classifications a second. The census and `node remove` keep their sequential rounds, since each of their rounds must wait for every node that it asks.
+
+## Earlier results on 150 processes
 
 `bench/control_plane.py --nodes 150 --calls 15 --lost-nodes 12 --timeout 100`, on five cores of a busy host. Once a second, a random node of one zone pauses for up to 2.5 s.
-Each column is one model-run run, and both ran at the same time. The second lacks the early end of a retry, and the last item of the next section.
+Each column is one model-run run, and both ran at the same time. The second lacks the poll of the leaders, the early end of a retry, and the last item of the next section.
 
 | | Before | After |
 |---|---|---|
@@ -41,12 +74,12 @@ Each column is one model-run run, and both ran at the same time. The second lack
 | `status`: median; longest | 1.0 s; 4.1 s | 0.9 s; 2.7 s |
 | `config set retention`: exit statuses; median | 4, 2, 2; 4.4 s | 0, 4, 0; 12.3 s |
 
-A further run of the last case succeeded three times, with a median of 8.3 s. So retention misses its target of 5 s under these stalls. The command needs four rounds of reports
-and six saves on a majority in sequence, and each round met another stalled node. Fewer steps would need a new proof of [the order of versions](bug-delayed-retention-deletes.md).
+A further run of the last case succeeded three times, with a median of 8.3 s. The command needs four reports and six saves on a majority in sequence,
+and each report met another stalled node. We guessed that only fewer steps would help, which would need a new proof of [the order of versions](bug-delayed-retention-deletes.md). Polling the leaders sufficed.
 The changes were not measured one by one.
 
-`StallingClusterTest` checks the targets on 30 simulated nodes: `status` and a forced recovery while a new node pauses for 3 s every 700 ms, and retention with one more paused node per command.
-With a new pause every 2 s, an intermediate version took up to 6.5 s for retention there.
+`StallingClusterTest` checks the targets on 30 simulated nodes: `status` and a forced recovery while a new node pauses for 3 s every 700 ms, and retention while one pauses for 2.5 s every second.
+Without the poll of the leaders, retention took up to 6.5 s there.
 
 ## Wrong guesses
 

@@ -72,5 +72,14 @@ The time runs from the start of the command until `status` shows every range ava
 With 150 processes, the checked load ran from before the outage until after the command. No request failed that was issued a second or more after the command's start, and the read-back found every record.
 The late machines retained three copies in all.
 
-With 600, the load covered each power loss and found no violation, but `--outage-seconds 55` had passed before the command began, so **those times are without load**. Allow about 150 s at that size.
-The run's time limit also ended it before the read-back. One copy was retained. An old disk was tested only on four processes and in the simulator.
+With 600, the load had ended before the command began, so those times are without load. These later runs had the checked load from before the outage until after the command,
+on an otherwise idle machine of the same kind. Each is one run, and each read-back at 600 found every record. At 1,000, a time limit ended the script before its read-back.
+
+| Outage | Processes; cores | Groups that waited | Time | Requests failed only if issued within | Retained copies |
+|---|---|---|---|---|---|
+| All reboot, 2% stay off | 600; 32 | 72 | 1.6 s | None failed | 0 |
+| One reboots while a zone is off | 600; 32 | 6 | 1.8 s | None failed | 0 |
+| All reboot, a zone stays off | 600; 16, beside a second cluster | 1,200 | 17.7 s | 11 s of the command's start | 1 |
+| The same | 1,000; 32 | 2,000 | 12.5 s | 10 s | 1 |
+
+An old disk was tested only on four processes and in the simulator.

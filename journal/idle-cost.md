@@ -36,8 +36,16 @@ The split is derived from the protocols' periods and system call traces. Only th
 
 That is about 70% of 0.6.0's CPU time, and 67% of that with the lease.
 
-**1,000 processes were not measured.** In one attempt each, on 16 cores of a host whose other cores were saturated, neither 0.6.0 nor this build became healthy within 150 and 200 s: both elected
-about 150 leaders a second for over a minute. 400 processes on four cores and 600 on six did not settle either. The benchmark polled `status` continuously during these starts, which it no longer does; whether that was the cause is untested.
+**On 1,000 processes it is 70% too.** `bench/idle_cost.py --nodes 1000 --cpus 32 --settle-seconds 15 --interval-seconds 4 --directory /dev/shm`, one run of each build in turn, on an otherwise idle 32-vCPU AMD EPYC virtual machine:
+
+| | Cores, in three intervals | Wake-ups per node and second | Packets |
+|---|---|---|---|
+| 0.6.0 | 4.97 / 5.18 / 5.04 | 48 to 51 | 45 to 50 |
+| 0.7.0 | 3.33 / 3.77 / 3.52 | 36 to 41 | 49 to 59 |
+
+Both were healthy within 70 s, of which the script waits 60. [The operator commands](control-plane-at-scale.md) were timed at that size too. Continuous `status` polling did not prevent a start there:
+`bench/control_plane.py` polls from `init` on, and had 2,000 groups and its preload after 15 s. On 16 cores of a host whose other cores were saturated, neither build had become healthy within
+150 and 200 s, and both elected about 150 leaders a second; nor had 400 processes on four cores, or 600 on six. So the likely cause of those elections is a lack of CPU time.
 
 Our wrong guess was that skipping ticks would remove 17 wake-ups. By itself it removed none: the two 100 ms timers had hidden behind the ticks, on alternate phases. And Asio reprograms its
 timerfd only for a new timer that is the earliest, so a postponed timer still woke the loop. The stall detector therefore has a timerfd of its own. The gain of the cached lease steps was not measured by itself.
