@@ -193,20 +193,31 @@ TEST_P(ColdClientTest, ReaderThatWasForwardedLearnsOfLaterMovesWhileItReadsOther
         routes, [&](const auto& entry) { return CountCommonMembers(owner, entry.second) == 0; });
     return cluster_.MoveBucket(key, GroupRoute(target->second)).ToString();
   };
-  const auto read_other_keys = [&] {
+  // A read of the moved bucket would correct the image by itself.
+  const auto read_other_keys = [&](const std::string& moved_key) {
+    const KeyRange moved_range = cluster_.FindLeader(moved_key)->FindBucket(moved_key)->range;
     for (int count = 0; count < 300; ++count) {
-      reader.Get(DrawKey(kHistorySpan));
+      if (std::string key = DrawKey(kHistorySpan); !moved_range.Contains(key)) reader.Get(key);
       world_.RunFor(20ms);
     }
   };
-  read_other_keys();
-  const std::string first_key = DrawKey(kHistorySpan);
-  ASSERT_EQ(move_bucket(first_key), "ok");
-  count_forwards(first_key);
+  // Only fetched sections are refreshed, and the misses of scans fetch them.
+  const std::uint64_t fetch_count = world_.GetProbeCount("client.section_fetched");
+  for (int count = 0; count < 100; ++count) count_forwards(DrawKey(kHistorySpan));
+  world_.RunFor(3s);
+  ASSERT_GT(world_.GetProbeCount("client.section_fetched"), fetch_count);
+  // A forward starts the refreshes. A redirect, or a correction that a node pushes, does not.
+  const std::uint64_t forward_count = reader.core().GetStats().forwards;
+  for (int count = 0; reader.core().GetStats().forwards == forward_count; ++count) {
+    ASSERT_LT(count, 20);
+    const std::string key = DrawKey(kHistorySpan);
+    ASSERT_EQ(move_bucket(key), "ok");
+    reader.Get(key);
+  }
   for (int round = 0; round < 3; ++round) {
     const std::string key = DrawKey(kHistorySpan);
     ASSERT_EQ(move_bucket(key), "ok");
-    read_other_keys();
+    read_other_keys(key);
     EXPECT_EQ(count_forwards(key), 0);
   }
 }
