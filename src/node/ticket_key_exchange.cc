@@ -8,6 +8,7 @@
 
 #include "node/ticket_keys.pb.h"
 #include "runtime/tls/openssl_guard.h"
+#include "runtime/tls/session_tickets.h"
 
 namespace rpstore {
 namespace {
@@ -15,8 +16,6 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-// Also how long a node whose certificate was revoked or has expired could forge tickets.
-constexpr Duration kKeyLifetime = seconds(180);
 // A key gets its successor this long before it expires, so that every node fetches both.
 constexpr Duration kKeyOverlap = seconds(60);
 constexpr Duration kFetchInterval = seconds(20);
@@ -39,7 +38,8 @@ void TicketKeyExchange::ServeKeys(const Incoming& incoming) {
   std::erase_if(generated_keys_, [now](const TicketKey& key) { return key.expiry_time <= now; });
   if (generated_keys_.empty() || generated_keys_.front().expiry_time <= now + kKeyOverlap) {
     const OpenSslGuard guard;
-    generated_keys_.insert(generated_keys_.begin(), {GenerateTicketKey(), now + kKeyLifetime});
+    generated_keys_.insert(generated_keys_.begin(),
+                           {GenerateTicketKey(), now + kTicketKeyLifetime});
   }
   wire::TicketKeyList list;
   for (const TicketKey& key : generated_keys_) {
@@ -78,7 +78,7 @@ void TicketKeyExchange::ApplyKeys(const Result<Incoming>& reply, TimePoint send_
     if (entry.secret().size() != key.bytes.size()) return;
     std::memcpy(key.bytes.data(), entry.secret().data(), key.bytes.size());
     key.expiry_time =
-        send_time + std::min<Duration>(milliseconds(entry.remaining_ms()), kKeyLifetime);
+        send_time + std::min<Duration>(milliseconds(entry.remaining_ms()), kTicketKeyLifetime);
   }
   runtime_.HitProbe("node.ticket_keys_fetched");
   runtime_.network().SetTicketKeys(keys);

@@ -154,6 +154,7 @@ void ConfigureTickets(SSL_CTX* context) {
            SSL_CTX_set_session_ticket_cb(context, RemoveCertificate, CheckTicket, nullptr) == 1);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_timeout(context, kTicketKeyLifetime.count());
 }
 
 void AttachTicketKeys(SSL* connection, const TicketKeys& keys) {

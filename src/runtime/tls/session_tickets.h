@@ -19,6 +19,10 @@ namespace rpstore {
 // all others, which share the keys. See docs/security.md and journal/tls-connections.md.
 // All functions require an OpenSslGuard.
 
+// Also the longest time for which a client offers a ticket, since a key's holder can pose as a node
+// to that client.
+inline constexpr std::chrono::seconds kTicketKeyLifetime{180};
+
 struct TicketKey {
   // The key's name, then its AES-256 key, then its HMAC-SHA-256 key.
   using Bytes = std::array<unsigned char, 16 + 32 + 32>;

@@ -250,6 +250,7 @@ TEST_F(TlsResumptionTest, OtherNodeResumesWithTheClientsRoleAndNameAndIssuesNoTi
   std::size_t size_bytes = 0;
   SSL_SESSION_get0_ticket(ticket->session.get(), &ticket_bytes, &size_bytes);
   EXPECT_LT(size_bytes, 300);  // The certificate alone is larger.
+  EXPECT_EQ(SSL_SESSION_get_ticket_lifetime_hint(ticket->session.get()), 180);
   for (int count = 0; count < 3; ++count) {
     EXPECT_EQ(ConnectTo(LoadServer(node_path_, {MakeKey(), key_})), "resumed");
     EXPECT_EQ(server_session_->GetPeerRole(), Role::kInserter);
