@@ -158,6 +158,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [fleet-early-results](fleet-early-results.md): Their tables, up to 0.4.0, with plots for [10](fleet-10.svg), [240](fleet-240.svg) and [600](fleet-600.svg) servers.
 - [fleet-benchmark](fleet-benchmark.md): The unattended fleet benchmark, and its reference run.
 - [fleet-measurements](fleet-measurements.md): What each change gained on the fleet.
+- [fleet-0.5.0-results](fleet-0.5.0-results.md): The figures of 0.5.0 on 60 to 450 servers.
 - [fleet-with-tls](fleet-with-tls.md): Where the time goes on separate machines with TLS, against a probe that hedges and takes over.
 - [fleet-model](fleet-model.md): Reproducing the fleet's overloads in the simulator.
 
@@ -375,6 +376,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [new-threads-join-other-cluster](bug-new-threads-join-other-cluster.md): New event loops joined another cluster at outdated `--join` addresses.
 - [newest-first-sorts-by-key](bug-newest-first-sorts-by-key.md): "Newest first" gave the last keys of several routes.
 - [night-after-clock-change](bug-night-after-clock-change.md): A night from 22:00 to 02:00 was refused on the day of a clock change.
+- [observer-repeats-repaired-rollback](bug-observer-repeats-repaired-rollback.md): `node confirm-disks` refuses a replica that has caught up after a rollback (open).
 - [old-addresses-exhaust-timeout](bug-old-addresses-exhaust-timeout.md): A client spent its timeout on the old addresses of running nodes.
 - [old-disk-confirms-resumed-leader](bug-old-disk-confirms-resumed-leader.md): A forced recovery listed no range if a rolled-back voter answered beside a resumed leader.
 - [old-disk-repeats-forced-recovery](bug-old-disk-repeats-forced-recovery.md): One old disk repeated an earlier forced recovery, and replaced the healthy group.
@@ -504,6 +506,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [thread-limit-abort](bug-thread-limit-abort.md): A large scan aborts the application if a decode thread cannot start.
 - [three-nodes-scan-serially](bug-three-nodes-scan-serially.md): On three nodes, a new client's scan of thousands of buckets timed out.
 - [three-of-four-wait-after-restart](bug-three-of-four-wait-after-restart.md): With one machine of four off, a restart of the other three stopped all service.
+- [ticket-key-outlives-revocation](bug-ticket-key-outlives-revocation.md): A revoked node's ticket key has effects beyond its three minutes (fixed).
 - [tied-seeds-wait-for-silent-one](bug-tied-seeds-wait-for-silent-one.md): A new TLS client failed although two of its seeds agreed (fixed).
 - [time-of-day-bound](bug-time-of-day-bound.md): `--since 06:00` with a future `--until` started today.
 - [time-range-read-as-offset](bug-time-range-read-as-offset.md): `--since 06:00-09:00` selected everything from 15:00 UTC on (fixed).

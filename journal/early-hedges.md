@@ -130,3 +130,8 @@ Both comparisons include placement that moves less, so this rule's own gain is u
 - **One class for all hedged calls.** Scans, `locate` and pings share `HedgePolicy`. `HedgedLookup` stays separate: no scan waits for it, its delays are set for thousands of cold writers, and nodes use it too.
 - **Cancelling a hedge's loser.** It would save bytes only if the node has not yet read the request.
 - **Committing by a client's read position.** It would spare a follower the barrier of a live tail's last stripe, but would let a reader commit an entry.
+
+## The refresh of a reader's image is best effort
+
+Its first test passed by luck: gets never fetch a section, so nothing was refreshed, and the test failed on four of six other schedules. With a reader that has fetched sections and has been forwarded since,
+it passes on ten of twelve. The other two are not traced. By reading, a server names a move only if it had cached the former owner, and a redirect, unlike a forward, starts no refresh.

@@ -144,7 +144,7 @@ Most of the reference's figures are its cold start, which lasted about 50 s. In 
 189 of them were over 90% busy. 58f48d8 relays only a client's first 32 writes.
 
 With `depots`, 26d8f48 failed 9,110 inserts and 19 scans in the cold start, none in the steady load or when one machine failed, and 5,060 inserts when a zone did.
-Its scan p99 was 25 / 32 / 50 / 58 and its insert p99 86. [The performance page](../docs/performance.md#450-servers) has the figures of 58f48d8. Its slowest 1%, as means:
+Its scan p99 was 25 / 32 / 50 / 58 and its insert p99 86. [The performance page](fleet-0.5.0-results.md#450-servers) has the figures of 58f48d8. Its slowest 1%, as means:
 
 | Profile and class | Latency | Transfer | Hedged or failed requests | Barrier | Look-up | Server queue | Groups |
 |---|---|---|---|---|---|---|---|
@@ -177,7 +177,7 @@ Tests cover this; no later fleet run lost a client.
 
 ## TLS, real power loss, small buckets and gathering
 
-f747fc0 on 60 servers with quiet hosts, 12 writer and 3 dispatcher machines of four cores, one run each. [The performance page](../docs/performance.md#other-scenarios) has
+f747fc0 on 60 servers with quiet hosts, 12 writer and 3 dispatcher machines of four cores, one run each. [The performance page](fleet-0.5.0-results.md#other-scenarios) has
 the figures; its bulk load is from the next section. At 500 inserts/s per server, scan p99 was 11 / 16 / 26 / 35. Neither the cut-off of one machine nor the silent
 power loss of a zone for 30 s failed a request.
 
@@ -226,7 +226,7 @@ One run each on contended hosts. The regression of 99403c1 on 100 servers is gon
 | Plain TCP's p99 for 2.6 MB: the same | 181; 122 | 79; 123 |
 | Median server busy; failed requests | 46%; 0 | 53%; 0 |
 
-[The performance page](../docs/performance.md#the-busiest-routes) has the runs on 120 servers. Two problems remain open:
+[The performance page](fleet-0.5.0-results.md#the-busiest-routes) has the runs on 120 servers. Two problems remain open:
 
 - **The cold start.** All 12,136 failed inserts were on the busiest route in the first 8 s, with the error "the group accepts relayed writes too slowly". Simulator seeds had run
   on these machines until shortly before, and a few may still have been running at the lowest priority.

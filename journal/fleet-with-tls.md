@@ -71,6 +71,47 @@ The builds also differ in hedging and placement. The hosts became noisier during
 - **In the collapse, rpstore's own loop is a quarter of a server's time.** On C, a profile of seconds 3 to 13 had 44% in the tunnel, 22% in full handshakes at about 1.7 ms each, and 25% in the loop.
 - **A mistake in the procedure:** the second run was on slower machines than the first, and could not be judged until the old build had run on them too.
 
-## 600 servers
+## 408 servers
 
-Question: do the results of 100 servers hold with six times the load on the busiest route, three million connections, and a network that delays the first packet to each peer? And does `node confirm-disks` restore every range, with no acknowledged write lost, after a real loss of unsynced data on all servers?
+Question: do the results of 100 servers hold on 600, with six times the load on the busiest route, three million connections, and a network that delays the first packet to each peer? And does `node confirm-disks` restore every range, with no acknowledged write lost, after a real loss of unsynced data on all servers?
+
+Only 500 machines were available, so 408 servers ran `whole-load` in proportion, on build 4fa94378: 204,000 inserts and 1,360 scans a second. Of 92 client machines, the 17 fastest were dispatchers,
+69 writers, and the six slowest were left out. [The manual](../docs/performance.md#408-servers) has the figures. **The results did not hold.**
+
+| `depots`, 50 steady seconds | Typical | Limit | Slowest 1% from | The same without the busiest route | Limit |
+|---|---|---|---|---|---|
+| Scan of up to 100 records | 4.3 | 2.4 | Failed | 64 | 19 |
+| Scan of 40,001 to 50,000 | 26 | 17 | Failed | 367 | 54 |
+| Insert | 37 | 5 | Failed | | |
+
+| Mean per successful scan | Total | Transfer | Abandoned requests | Barrier | Server's queue | Look-up | Client's queue | Decode | Disk | Groups |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Up to 100, typical | 4.2 | 2.8 | 0 | 0.4 | 0.4 | 0 | 0.1 | 0.1 | 0.2 | 1.2 |
+| Up to 100, slowest 1% | 2,633 | 178 | 2,067 | 274 | 10 | 102 | 0.2 | 0.3 | 0.5 | 8.5 |
+| Largest, typical | 24 | 18 | 3.1 | 0.8 | 0.4 | 0 | 0.1 | 1.5 | 0.3 | 2.4 |
+| Largest, slowest 1% | 3,837 | 251 | 3,113 | 247 | 10 | 212 | 0.1 | 2.9 | 0.6 | 10 |
+
+| % of the time: median / 90th percentile / busiest machine | Busy | Of that in rpstore | User | Kernel | Stolen by the host | Waiting for the disk |
+|---|---|---|---|---|---|---|
+| Servers | 57 / 72 / 102 | 14 / 17 / 28 | 15 / 19 / 34 | 37 / 45 / 50 | 4.4 / 12 / 62 | 1.1 / 2.1 / 4.2 |
+| Writers | 43 / 55 / 81 | 16 / 17 / 19 | 12 / 13 / 15 | 25 / 26 / 26 | 5.2 / 21 / 59 | 0 |
+| Dispatchers | 20 / 34 / 41 | 6.8 / 7.9 / 8.1 | 6.3 / 7.2 / 7.2 | 12 / 14 / 14 | 1.5 / 15 / 20 | 0 |
+
+Half, 90% and all of the client machines had loaded their part of 102 million records after 37, 41 and 42 s, and read back 160 million after 3.0, 3.5 and 4.3 s.
+
+**The last ones waited for three servers.** Those were the slowest node of 311 of the 400 slowest scans. They were 99 to 102% busy in the steady load, while the median server was at 57%, and recovered only when the load ended.
+A scan of the busiest route's tail needs all of its ten or so groups, so one such group fails it: that route had 5,784 of the 6,050 failed scans.
+
+- Two of the three completed one or two syncs a second and almost no write, served about 60 scan requests a second, and yet handled 5,000 to 7,000 packets a second.
+  The tunnel has a higher priority than rpstore, so arriving packets can starve the process that should answer them.
+- Their metrics do not say what those packets were. The guess is the resends and leader polls of 3,400 writers, and the retries of scans, of which the slowest made 15 to 20 requests each.
+- Placement did not free them. One of the three made one handoff, whose freeze lasted 14.5 s, and the others none.
+- `any-route` had the same symptom on more servers, on the route that became the busiest during its cold start. A zone's crash then failed 688,953 inserts.
+- **A mistake in the procedure:** the servers' logs lay on the disks that later lost their unsynced writes, so the three servers' lines of that phase are gone.
+
+The power loss went as designed. `status` named the command, which restored 44 groups in 1.2 s. Two others kept waiting until the eight late machines returned, and 20 s later `status` showed no problem.
+`status` took 0.5 to 1.6 s, and `config set retention` 2.8 s.
+
+## The busiest routes, before and after
+
+Question: is that lasting saturation new, or does the build from before this work have it too with TLS? The fleet model fails more inserts on a hot route than it did, but its seeds are too chaotic to decide.
