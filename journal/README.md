@@ -191,6 +191,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
 - [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
 - [missed-retirement-stops-recovered-group](bug-missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
+- [observer-repeats-repaired-rollback](bug-observer-repeats-repaired-rollback.md): `node confirm-disks` refuses a replica that has caught up after a rollback (open).
 - [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
 - [python-call-ignores-sigint](bug-python-call-ignores-sigint.md): Ctrl-C does not end a blocked Python call before its timeout (open).
 - [read-overload-sustains-itself](bug-read-overload-sustains-itself.md): An open-loop read overload outlasts the handoffs that relieve it (partly fixed).
@@ -376,7 +377,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [new-threads-join-other-cluster](bug-new-threads-join-other-cluster.md): New event loops joined another cluster at outdated `--join` addresses.
 - [newest-first-sorts-by-key](bug-newest-first-sorts-by-key.md): "Newest first" gave the last keys of several routes.
 - [night-after-clock-change](bug-night-after-clock-change.md): A night from 22:00 to 02:00 was refused on the day of a clock change.
-- [observer-repeats-repaired-rollback](bug-observer-repeats-repaired-rollback.md): `node confirm-disks` refuses a replica that has caught up after a rollback (open).
 - [old-addresses-exhaust-timeout](bug-old-addresses-exhaust-timeout.md): A client spent its timeout on the old addresses of running nodes.
 - [old-disk-confirms-resumed-leader](bug-old-disk-confirms-resumed-leader.md): A forced recovery listed no range if a rolled-back voter answered beside a resumed leader.
 - [old-disk-repeats-forced-recovery](bug-old-disk-repeats-forced-recovery.md): One old disk repeated an earlier forced recovery, and replaced the healthy group.

@@ -8,6 +8,6 @@ left its groups waiting for their absent voter. The manual says that the refusal
 
 **Cause:** B is an [observer](../docs/replication.md#disk-confirmation) of A, and still had the log position from before the rollback. It replaces that position on its disk
 only within two rounds, or 6 s, of its return. A does not record that it has already repaired this rollback, so the same position contradicts its next start too.
-In the fourth case no observer was off, and the machines rebooted a second after A had started. By the same reasoning, an observer that stays off until the second outage has this effect however long ago A caught up; that case was not run.
+In the fourth case no observer was off, and the machines rebooted a second after A had started. An observer that stays off until the second outage has this effect too, which `test_replica_that_has_caught_up_after_a_rollback_is_eligible` shows as an expected failure.
 
 **Workaround:** Start the absent voter. The groups then serve again with all their writes.

@@ -84,3 +84,7 @@ so the scheduler changes the affinity of the other stages' processes when such a
 - The precompiled header changes which identical functions GCC folds, which caused a false `-Warray-bounds` in one file. That file is compiled without it.
 - mold 1.10 sizes its table of merged strings from an estimate, and aborted with `ConcurrentMap is full` on one version of the ASan simulator ([the same assertion upstream](https://github.com/rui314/mold/issues/1365)).
   Any commit could meet that, so the presets link with lld. The optimized build ends with the default linker, since lld cannot run GCC's link-time optimization. Its instrumented step keeps mold, and so does the previous release's build.
+
+## Later
+
+With the control plane's and placement's new simulations, the ASan tests alone took 215 CPU-minutes in one run beside other work, against 183. No run with an empty cache has been timed since.

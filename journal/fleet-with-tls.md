@@ -115,3 +115,15 @@ The power loss went as designed. `status` named the command, which restored 44 g
 ## The busiest routes, before and after
 
 Question: is that lasting saturation new, or does the build from before this work have it too with TLS? The fleet model fails more inserts on a hot route than it did, but its seeds are too chaotic to decide.
+
+75 servers ran 20 routes at 59,000 inserts and 400 scans a second from 3,400 `any-route` writers, so that the busiest route had about the 16,000 inserts a second that it has on 408. No client was left out. One run each, on the same machines:
+
+| Build | Failed inserts; scans | Scan p99 in seconds 20 to 70 | Of the busiest route | Insert p50; p99 | Median server busy | Probe p99 |
+|---|---|---|---|---|---|---|
+| Before (feca2533) | 161,560; 361 | 99 / 101 / 173 / 252 | 107 / 103 / 150 / 252 | 71; 513 | 77% | 15 / 42 |
+| After (4fa94378) | 2; 0 | 119 / 103 / 139 / 156 | 180 / 173 / 215 / 202 | 65; 651 | 64% | 14 / 41 |
+
+Neither build stayed saturated, so **the question is open.** The hot route's rate alone does not cause that state. What this run lacks is the delay of first packets in a larger network, 44,000 routes,
+and enough servers to include some that their hosts slow down for minutes.
+
+The next things to try are a count of received messages by type on each server, so that the packets of a saturated one can be named, and a way to move a group's data off servers that are too busy to complete a handoff.

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 
 from harness import Cluster, Node, wait_until
+from known_bugs import known_bug
 
 
 def cut_power(cluster: Cluster) -> None:
@@ -84,3 +85,37 @@ def test_replicas_converge_if_a_disk_predates_an_earlier_confirmation(
     cluster.wait_until_healthy()
     cluster.run_command("verify")
     assert cluster.run_command("get", "later0").stdout == "value\n"
+
+
+def test_replica_that_has_caught_up_after_a_rollback_is_eligible(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    absent, restored, other = cluster.find_replicas("key")
+    [observer] = set(cluster.nodes) - {absent, restored, other}
+    restored.kill()
+    old_directory = shutil.copytree(restored.data_directory, cluster.directory / "old")
+    restored.start()
+    cluster.wait_until_healthy()
+    cluster.run_command("put", "key", "value")
+    time.sleep(7)  # The observer saves the log position of `restored`.
+    observer.kill()
+    restored.kill()
+    restored.delete_witness()
+    restored.wipe_disk()
+    old_directory.rename(restored.data_directory)
+    restored.start()
+
+    def write_without_other() -> bool:
+        other.pause()
+        result = cluster.run_command("put", "key", "new", "--timeout", "3s", check=False)
+        other.resume()
+        time.sleep(1)  # `restored` needs both other members to catch up.
+        return result.returncode == 0
+
+    wait_until(write_without_other, "the restored replica counts in a quorum")
+
+    cut_power(cluster)
+    start_all_but(cluster, absent)
+    cluster.run_command("node", "confirm-disks", check=False)
+    with known_bug("observer-repeats-repaired-rollback"):
+        assert cluster.run_command("get", "key", check=False).stdout == "new\n"
