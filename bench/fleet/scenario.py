@@ -1,19 +1,20 @@
 """The load, faults and phase lengths of one run, as read from a TOML file."""
 
 import tomllib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 Options = Mapping[str, Any]  # Options of an `rpstore` command, without the leading dashes.
 
+_FAULT_KINDS = ("crash", "pause", "steal")
 _SCALED_OPTIONS = ("preload", "routes", "insert-rate", "scan-rate", "surge-rate")
 
 
 @dataclass(frozen=True)
 class Fault:
-    """Hits the leader of the tail of `route`, or all servers of `zone`."""
+    """Hits replicas of the tail of `route`, or all servers of `zone`."""
 
     name: str
     kind: str
@@ -22,10 +23,12 @@ class Fault:
     route: int | None = None
     zone: int | None = None
     key_age_seconds: int = 0  # Selects a key of the history of `route`, in place of its tail.
+    replica_indexes: Sequence[int] = (0,)  # With `route`. The leader is 0.
+    steal_percent: int = 60  # With the kind "steal": the CPU time that the server loses.
 
     def __post_init__(self) -> None:
-        if self.kind not in ("crash", "pause"):
-            raise ValueError(f"fault {self.name!r} has kind {self.kind!r}; expected crash or pause")
+        if self.kind not in _FAULT_KINDS:
+            raise ValueError(f"fault {self.name!r} has kind {self.kind!r}; expected {_FAULT_KINDS}")
         if (self.route is None) == (self.zone is None):
             raise ValueError(f"fault {self.name!r} needs exactly one of route and zone")
 

@@ -8,6 +8,8 @@ import ssl
 import tempfile
 import time
 import urllib.request
+from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import datetime, timezone
 from pathlib import Path
 
@@ -15,6 +17,7 @@ from fleet.machine import MachineRun, wait_for_exit
 from fleet.scenario import Fault
 from fleet.timetable import TrafficPhase, sleep_until
 from harness import Process
+from harness.cpu_steal import steal_cpu_time
 from harness.script import log_failure
 
 _ZONE_COUNT = 3
@@ -38,8 +41,9 @@ class ServerRole:
     def run_phases(self) -> None:
         for phase in self._run.timetable.traffic_phases:
             if time.time() < phase.steady_start:
-                with log_failure("reading the metrics"):
-                    self._record_metrics(phase)
+                sleep_until(phase.steady_start)
+                with log_failure("reading the metrics"), self._record_metrics(phase.traffic.name):
+                    sleep_until(phase.steady_end)
             for fault in phase.traffic.faults:
                 with log_failure(f"fault {fault.name}"):
                     if time.time() < phase.start + fault.at_seconds and self._is_hit(phase, fault):
@@ -67,20 +71,20 @@ class ServerRole:
             context.check_hostname = False  # All nodes share one certificate.
             context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
         url = f"{'https' if context else 'http'}://{self._ip_address}:{fleet.http_port}/metrics"
-        with urllib.request.urlopen(url, timeout=3, context=context) as response:
+        with urllib.request.urlopen(url, timeout=10, context=context) as response:
             lines = response.read().decode().splitlines()
         samples = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
         return {series: float(value) for series, value in samples}
 
-    def _record_metrics(self, phase: TrafficPhase) -> None:
-        """Saves the change of each series during the steady load."""
-        sleep_until(phase.steady_start)
+    @contextmanager
+    def _record_metrics(self, period_name: str) -> Iterator[None]:
+        """Saves the change of each series during the `with` block."""
         before = self._read_metrics()
-        sleep_until(phase.steady_end)
+        yield
         changes = {series: value - before.get(series, 0)
                    for series, value in self._read_metrics().items()
                    if value != before.get(series, 0)}
-        path = self._run.work_directory / f"{phase.traffic.name}.metrics.json"
+        path = self._run.work_directory / f"{period_name}.metrics.json"
         path.write_text(json.dumps(changes))
         self._run.save_file(path)
 
@@ -95,7 +99,8 @@ class ServerRole:
         locate = self._run.start_program(
             f"{phase.traffic.name}.{fault.name}.locate", "rpstore", "locate", "--json",
             "--seeds", self._address, f"R{fault.route}/{key_time:%Y-%m-%dT%H:%M:%S.%f}Z/0")
-        return bool(json.loads(wait_for_exit(locate, fault_time))["replicas"][0] == self._address)
+        replicas = json.loads(wait_for_exit(locate, fault_time))["replicas"]
+        return any(replicas[index] == self._address for index in fault.replica_indexes)
 
     def _inject_fault(self, phase: TrafficPhase, fault: Fault) -> None:
         start = phase.start + fault.at_seconds
@@ -105,6 +110,9 @@ class ServerRole:
             self._node.send_signal(signal.SIGSTOP)
             sleep_until(start + fault.duration_seconds)
             self._node.send_signal(signal.SIGCONT)
+        elif fault.kind == "steal":
+            with self._record_metrics(f"{phase.traffic.name}.{fault.name}"):
+                steal_cpu_time(fault.steal_percent, start + fault.duration_seconds)
         else:
             self._node.kill()
             shutil.rmtree(self._runtime_directory)  # A reboot loses the witness.
