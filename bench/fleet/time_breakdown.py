@@ -1,8 +1,10 @@
 """Prints where the time of one run went: by step, by phase of a scan, and by machine."""
 
 import json
+import re
 from collections import Counter
 from collections.abc import Sequence
+from statistics import fmean
 
 from fleet.figures import compute_class_quantiles, compute_quantile, read_probe_samples, sum_metric
 from fleet.markdown import format_number, join_values, print_rows
@@ -83,6 +85,37 @@ def _print_slowest_servers(run: RunResult, phase: TrafficPhase, breakdowns: Json
                 for server in servers[:_LISTED_MACHINE_COUNT]))
 
 
+def _compute_message_rates(servers: Sequence[MachineResult],
+                           phase: TrafficPhase) -> Counter[str]:
+    """Returns the mean server's received and sent messages per second, by peer and type."""
+    rates: Counter[str] = Counter()
+    for server in servers:
+        for text in server.read_files(f"{phase.traffic.name}.metrics.json"):
+            for series, count in json.loads(text).items():
+                if re.match(r"rpstore_(received|sent)_messages_total", series):
+                    labels = dict(re.findall(r'(\w+)="([^"]*)"', series))
+                    rates[f"{labels['peer']} {labels['type']}"] += (
+                        count / phase.traffic.steady_seconds / len(servers))
+    return rates
+
+
+def _print_messages(run: RunResult, phase: TrafficPhase) -> None:
+    def get_usage(server: MachineResult, name: str) -> float:
+        return (server.compute_mean_usage(phase.steady_start, phase.steady_end) or {}).get(name, 0)
+
+    servers = sorted(run.list_machines("server"),
+                     key=lambda server: -get_usage(server, "busy_percent"))
+    columns = {"Mean server": servers} | {
+        f"{server.host} ({_format_usage(server, phase)})": [server]
+        for server in servers[:_LISTED_MACHINE_COUNT]}
+    rates = [_compute_message_rates(machines, phase) for machines in columns.values()]
+    rows = [[name, *(format_number(fmean(get_usage(server, name) for server in machines))
+                     for machines in columns.values())] for name in ("packets", "retransmissions")]
+    rows += [[name, *(format_number(column[name]) for column in rates)]
+             for name, _ in sum(rates, Counter()).most_common()]
+    print_rows(["Received and sent per second (% busy / % stolen)", *columns], rows)
+
+
 def _read_timeline(machine: MachineResult, phase: TrafficPhase, start: int,
                    end: int | None) -> list[Json]:
     """Returns the seconds from `start` to `end` of all of the machine's shards."""
@@ -118,4 +151,5 @@ def print_phase_breakdown(run: RunResult, phase: TrafficPhase, measurements: Jso
     _print_scan_phases(measurements["scan_breakdowns"])
     _print_machine_time(run, phase)
     _print_slowest_servers(run, phase, measurements["scan_breakdowns"])
+    _print_messages(run, phase)
     _print_clients(run, phase)

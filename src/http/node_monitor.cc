@@ -103,6 +103,8 @@ void NodeMonitor::Sampler::TakeSample() {
       absl::c_count_if(statuses, [](const auto& status) { return !status.has_quorum; }));
   disk_available_bytes.Set(context.membership.self().load.disk_available_bytes);
   connections.Set(context.transport.GetStats().open_connections);
+  received_messages.ExportCounts(context.transport.GetReceivedCounts());
+  sent_messages.ExportCounts(context.transport.GetSentCounts());
   const HandshakeCounts handshakes = context.runtime.network().GetHandshakeCounts();
   full_handshakes.Increment(static_cast<double>(handshakes.full) - full_handshakes.Value());
   resumed_handshakes.Increment(static_cast<double>(handshakes.resumed) -

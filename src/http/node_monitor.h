@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "http/http_message.h"
+#include "http/message_metrics.h"
 #include "http/ownership_monitor.h"
 #include "node_context/node_context.h"
 
@@ -45,6 +46,10 @@ class NodeMonitor {
     prometheus::Gauge& certificate_expiry;
     prometheus::Gauge& queue_delay;
     prometheus::Gauge& busy_fraction;
+    MessageMetrics received_messages{context.metrics, "received_messages_total",
+                                     "Requests, replies and one-way messages received."};
+    MessageMetrics sent_messages{context.metrics, "sent_messages_total",
+                                 "Requests, replies and one-way messages sent."};
     OwnershipMonitor ownership{context};
     std::atomic<TimePoint> sample_time;
     std::atomic<bool> initialized = false;

@@ -137,6 +137,8 @@ class PooledTransport final : public Transport {
   }
 
   TransportStats GetStats() const override { return stats_; }
+  const MessageCounts& GetReceivedCounts() const override { return received_counts_; }
+  const MessageCounts& GetSentCounts() const override { return sent_counts_; }
 
   std::uint64_t GetCorrectedTimeUs() const override { return clocks_.GetCorrectedTimeUs(); }
 
@@ -377,6 +379,7 @@ class PooledTransport final : public Transport {
     const Result<std::size_t> frame_bytes = channel.SendFrame(self_, header, body);
     if (!frame_bytes) return frame_bytes.error();
     ++stats_.messages_sent;
+    sent_counts_.CountFrame(channel.peer_id, header.type);
     stats_.bytes_sent += *frame_bytes;
     return Status::Ok();
   }
@@ -409,6 +412,7 @@ class PooledTransport final : public Transport {
     stats_.bytes_received += bytes.size();
     Result<Frame> frame = DecodeFrame(bytes);
     if (!frame) return AbortChannel(channel, frame.error().message());
+    received_counts_.CountFrame(channel.peer_id, frame->header.type);
     const FrameKind kind = frame->header.kind;
     const bool is_expected =
         kind == FrameKind::kMessage ||
@@ -569,6 +573,8 @@ class PooledTransport final : public Transport {
   PendingCalls pending_calls_;  // Invariant: the channel of every call is in `channels_`.
   std::vector<std::pair<ReplyToken, std::string>> deferred_replies_;
   TransportStats stats_;
+  MessageCounts received_counts_;
+  MessageCounts sent_counts_;
   std::unique_ptr<Timer> sweep_timer_;
   CallbackGuard guard_;
 };

@@ -9,6 +9,7 @@
 #include "base/cluster_version.h"
 #include "base/ids.h"
 #include "base/peer.h"
+#include "protocol/message_counts.h"
 #include "protocol/message_type.h"
 #include "runtime/runtime.h"
 
@@ -122,6 +123,9 @@ class Transport {
   virtual std::size_t GetUnsentBytes(ReplyToken token) const = 0;
 
   virtual TransportStats GetStats() const = 0;
+  // A peer counts as a client until its hello has been accepted.
+  virtual const MessageCounts& GetReceivedCounts() const = 0;
+  virtual const MessageCounts& GetSentCounts() const = 0;
   // See PeerClocks.
   virtual std::uint64_t GetCorrectedTimeUs() const = 0;
   // Returns when the first frame arrived on the open control connection to `peer`, if one has.

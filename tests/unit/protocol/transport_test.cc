@@ -95,6 +95,18 @@ TEST_F(TransportTest, SeedRepliesWithItsIdBodyAndAttachment) {
   }
 }
 
+TEST_F(TransportTest, CountsFramesByPeerKindAndType) {
+  Transport& node = StartTransport(world_.AddMachine(), {.self = NodeId{12}});
+  for (Transport* caller : {&client_, &node, &node, &node}) ASSERT_TRUE(CallServer(*caller));
+  const MessageCounts& sent = server_->GetSentCounts();
+  EXPECT_EQ(sent.GetCount(PeerKind::kClient, MessageType::kWrite), 1);
+  EXPECT_EQ(sent.GetCount(PeerKind::kNode, MessageType::kWrite), 3);
+  EXPECT_EQ(sent.GetCount(PeerKind::kNode, MessageType::kScan), 0);
+  // The frame with the node's first hello counts as a client's.
+  EXPECT_EQ(server_->GetReceivedCounts().GetCount(PeerKind::kClient, MessageType::kWrite), 2);
+  EXPECT_EQ(server_->GetReceivedCounts().GetCount(PeerKind::kNode, MessageType::kWrite), 2);
+}
+
 TEST_F(TransportTest, DeferredRepliesReachTheirCallsAndSkipClosedConnections) {
   server_->SetHandler(MessageType::kWrite, [this](const Incoming& request) {
     wire::Range body;
