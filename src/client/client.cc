@@ -12,6 +12,7 @@
 #include "client/call_queue.h"
 #include "client/client_core.h"
 #include "client/client_memory_control.h"
+#include "client/client_workers.h"
 #include "client/context.h"
 #include "client/deadline_writes.h"
 #include "client/held_results.h"
@@ -361,6 +362,16 @@ void ClientMemoryControl::LimitBlockedWrites(Client& client, std::size_t max_byt
                                    core.LimitBlockedWrites(max_bytes);
                                    completion(Status::Ok());
                                  });
+}
+
+Runtime& ClientWorkers::GetRuntime(Client& client) { return client.implementation_->loop(); }
+
+void ClientWorkers::StartOperation(Client& client, Callback<ClientCore&, Task> start) {
+  client.implementation_->Submit(
+      std::function<void(Status)>(),
+      [start = std::move(start)](ClientCore& core, auto completion) mutable {
+        start(core, [completion = std::move(completion)]() mutable { completion(Status::Ok()); });
+      });
 }
 
 Status Client::Insert(std::string key, std::string value) {
