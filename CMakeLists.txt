@@ -34,9 +34,9 @@ include(cmake/UnityTests.cmake)
 include(cmake/Modules.cmake)
 
 # Each module depends only on modules earlier in this list.
-foreach(module base runtime format protocol routing client raft storage membership group bucket
-               index placement lease rollback node_context server cluster_report controller settings
-               recovery admin node transfer salvage http workload cli)
+foreach(module base runtime format query protocol routing client raft storage membership group
+               bucket index placement lease rollback node_context server cluster_report controller
+               settings recovery admin node transfer salvage http workload cli)
   add_subdirectory(src/${module})
 endforeach()
 

@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 
 # librpstore.so: the client and the modules below it.
 add_library(rpstore_shared SHARED $<TARGET_OBJECTS:rpstore_client> $<TARGET_OBJECTS:rpstore_format>
-                                  $<TARGET_OBJECTS:rpstore_base>)
+                                  $<TARGET_OBJECTS:rpstore_query> $<TARGET_OBJECTS:rpstore_base>)
 add_library(rpstore::rpstore ALIAS rpstore_shared)
 target_link_libraries(rpstore_shared PRIVATE rpstore_client)
 target_compile_features(rpstore_shared PUBLIC cxx_std_20)

@@ -1,2 +1,2 @@
-rpstore_add_module(protocol rpstore_runtime nlohmann_json::nlohmann_json
+rpstore_add_module(protocol rpstore_runtime rpstore_query nlohmann_json::nlohmann_json
                    protobuf::libprotobuf-lite)

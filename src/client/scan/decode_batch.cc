@@ -16,7 +16,8 @@ void DecodeBatch::AddSegment(const ScanSegment& segment) {
 bool DecodeBatch::RunNextJob() {
   const std::size_t index = next_job_index_++;
   if (index >= jobs_.size()) return false;
-  for (Item& item : jobs_[index].items) item.result = DecodePiece(*item.piece, item.region);
+  for (Item& item : jobs_[index].items)
+    item.result = DecodePiece(*item.piece, item.region, query_.get());
   jobs_[index].is_finished = true;
   return true;
 }

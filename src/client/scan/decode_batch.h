@@ -20,6 +20,10 @@ class DecodeBatch {
     Result<DecodedEntries> result;
   };
 
+  // `query` may be null.
+  explicit DecodeBatch(std::shared_ptr<const query::RecordQuery> query)
+      : query_(std::move(query)) {}
+
   // Requires that no job has been claimed.
   void AddSegment(const ScanSegment& segment);
   std::size_t job_count() const { return jobs_.size(); }
@@ -37,6 +41,7 @@ class DecodeBatch {
     std::atomic<bool> is_finished = false;
   };
 
+  const std::shared_ptr<const query::RecordQuery> query_;
   std::deque<Job> jobs_;
   std::size_t raw_bytes_ = 0;
   std::atomic<std::size_t> next_job_index_ = 0;

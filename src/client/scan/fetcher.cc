@@ -37,11 +37,11 @@ ScanFetcher::ScanFetcher(Context& context, ScanCoverage& coverage, ScanReplyHand
       coverage_(coverage),
       replies_(replies),
       stats_(stats),
-      options_(options),
+      options_(std::move(options)),
       is_client_established_(context.stats.operations >= kMinOperationsOfEstablishedClient),
       on_change_(std::move(on_change)),
       planner_(coverage, context.view, context.reads.replicas, is_client_established_,
-               options.has_limit, context.runtime.random()()),
+               options_.has_limit, context.runtime.random()()),
       budget_(&context.reads.small_scan_budget) {}
 
 void ScanFetcher::SwitchToLargeBudget() {
@@ -121,6 +121,7 @@ wire::ScanRequest ScanFetcher::BuildMessage(const PlannedRequest& plan, std::uin
   message.set_accepts_pushed_adjustments(is_client_established_ && !options_.is_point_read &&
                                          !context_.view.is_transient());
   message.set_max_bytes(max_bytes);
+  message.set_query(options_.encoded_query);
   if (plan.read_position) *message.mutable_read_position() = *plan.read_position;
   message.set_silent_node(ToInteger(plan.silent_node));
   if (asks_for_stripes && !options_.has_limit && region_count <= kMaxRegionsForStriping) {

@@ -16,6 +16,7 @@ class ScanFetcher {
     bool is_point_read = false;
     bool is_stream = false;
     Duration timeout{};
+    std::string encoded_query;
   };
 
   // `on_change` runs after each reply, and must not destroy the fetcher.

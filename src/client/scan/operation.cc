@@ -8,6 +8,7 @@
 #include "client/scan/decode_batch.h"
 #include "client/scan/fetcher.h"
 #include "client/scan/merger.h"
+#include "protocol/query_coding.h"
 #include "rpstore/limits.h"
 
 namespace rpstore {
@@ -68,6 +69,7 @@ class ScanOperation final : public Operation {
         timeout_(options.timeout ? ClampTimeout(*options.timeout) : context.timeout),
         routes_(std::move(options.routes)),
         route_filter_(CreateRouteFilter(routes_)),
+        query_(query::RecordQuery::Create(std::move(options.where), std::move(options.members))),
         range_(NarrowToRoutes(NormalizeRange(std::move(options.from), std::move(options.to)))),
         is_point_read_(range_ == KeyRange::ForKey(range_.low)),
         consume_(std::move(consume)),
@@ -82,6 +84,7 @@ class ScanOperation final : public Operation {
                                 "timeout is {} ms; it must be positive", timeout_option_->count()));
     }
     if (!route_filter_) return Finish(done_, ScanOutcome{.end = {.status = route_filter_.error()}});
+    if (!query_) return Finish(done_, ScanOutcome{.end = {.status = query_.error()}});
     if (context_.operations.size() > kMaxPendingOperations) {
       return EndScan(MakeStatus(StatusCode::kOverloaded, "the client has over {} pending reads",
                                 kMaxPendingOperations));
@@ -110,6 +113,9 @@ class ScanOperation final : public Operation {
   const RouteFilter* GetRouteFilter() const {
     return route_filter_ && *route_filter_ ? &**route_filter_ : nullptr;
   }
+
+  // Returns null unless the scan has a valid condition or projection.
+  const query::RecordQuery* GetQuery() const { return query_ ? query_->get() : nullptr; }
 
   KeyRange NarrowToRoutes(KeyRange range) const {
     const RouteFilter* filter = GetRouteFilter();
@@ -270,7 +276,7 @@ class ScanOperation final : public Operation {
   }
 
   void DecodeSegments(const ScanCoverage::SegmentList& received) {
-    const auto batch = std::make_shared<DecodeBatch>();
+    const auto batch = std::make_shared<DecodeBatch>(*query_);
     for (const ScanSegment* segment : received) {
       coverage_.MarkDecoding(*segment);
       batch->AddSegment(*segment);
@@ -401,6 +407,10 @@ class ScanOperation final : public Operation {
                        .require_time = merger_.requires_time(),
                        .routes = routes_};
     if (range.high != GetEndKey()) resume.to = std::move(range.high);
+    if (const query::RecordQuery* query = GetQuery()) {
+      resume.where = query->conditions();
+      resume.members = query->members();
+    }
     if (has_limit_) resume.limit = merger_.GetRemainingLimit();
     return resume;
   }
@@ -432,6 +442,7 @@ class ScanOperation final : public Operation {
   const Duration timeout_;
   const std::optional<RouteSelection> routes_;
   const Result<std::optional<RouteFilter>> route_filter_;
+  const Result<std::shared_ptr<const query::RecordQuery>> query_;
   const KeyRange range_;
   const bool is_point_read_;
   ClientCore::BatchConsumer consume_;
@@ -446,7 +457,8 @@ class ScanOperation final : public Operation {
                        coverage_,
                        replies_,
                        stats_,
-                       {has_limit_, is_point_read_, consume_ != nullptr, timeout_},
+                       {has_limit_, is_point_read_, consume_ != nullptr, timeout_,
+                        GetQuery() != nullptr ? EncodeQuery(*GetQuery()) : ""},
                        [this] { ScheduleAdvance(); }};
   std::list<ReadBudget::Reservation> decode_reservations_;  // Of the pending jobs.
   CallbackGuard decode_guard_;

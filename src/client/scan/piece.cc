@@ -88,6 +88,7 @@ Result<std::vector<std::shared_ptr<const ScanPiece>>> ExtractPieces(const wire::
   std::size_t offset = 0;
   for (const wire::ScanPiece& message : reply.pieces()) {
     ScanPiece piece{.region = ParseRegion(message.range()), .group = GroupId{message.group()}};
+    piece.is_evaluated = message.is_evaluated();
     if (reply.header().forwards() == 0) piece.source = target;
     for (const wire::Run& run : message.runs()) {
       piece.runs.push_back(FromWire(run, attachment, offset));
@@ -120,7 +121,8 @@ std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece) {
   return chunks;
 }
 
-Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRegion& region) {
+Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRegion& region,
+                                   const query::RecordQuery* query) {
   std::vector<BlockRun> runs;
   runs.reserve(piece.runs.size());
   for (const BlockRun& run : piece.runs) {
@@ -134,6 +136,8 @@ Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRegion& regi
     std::erase_if(decoded->entries,
                   [&](const Entry& entry) { return !region.slots.Contains(entry.key); });
   }
+  if (decoded && query != nullptr && !piece.is_evaluated)
+    query::RecordEvaluator(*query).EvaluateRecords(*decoded);
   if (decoded) ReleaseSparseBuffers(*decoded);
   return decoded;
 }

@@ -8,6 +8,7 @@
 #include "base/peer.h"
 #include "format/block.h"
 #include "protocol/client.pb.h"
+#include "query/record_query.h"
 
 namespace rpstore::client {
 
@@ -17,6 +18,7 @@ struct ScanPiece {
   std::vector<BlockRun> runs;
   GroupId group{};
   std::optional<Peer> source;  // Not known if the request was forwarded.
+  bool is_evaluated = false;   // The node has applied the scan's query.
 };
 
 // Returns one piece for each of `reply`, or kCorruption if they do not match `attachment`.
@@ -38,7 +40,9 @@ inline constexpr std::size_t kMinDecodeChunkBytes = std::size_t{128} << 10;
 // corrupt.
 std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece);
 
-// Returns the records of `piece` in `region`, decoding only the blocks that overlap it.
-Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRegion& region);
+// Returns the records of `piece` in `region`, decoding only the blocks that overlap it. Applies
+// `query`, which may be null, unless the node has.
+Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRegion& region,
+                                   const query::RecordQuery* query);
 
 }  // namespace rpstore::client

@@ -1,0 +1,1 @@
+rpstore_add_module(query rpstore_format Boost::headers)

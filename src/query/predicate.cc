@@ -1,0 +1,101 @@
+#include "query/predicate.h"
+
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/error.h"
+
+namespace rpstore::query {
+namespace {
+
+// With more, searching a value for each text takes longer than parsing it.
+constexpr std::size_t kMaxSearchedTexts = 3;
+
+Result<Timestamp> ParseTime(const std::string& text) {
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the condition on time has the value \"{}\"; expected RFC 3339, such as "
+                     "2027-01-08T06:00:00Z, or the column value.time for a member",
+                     text);
+  }
+  return Timestamp(std::chrono::microseconds(absl::ToUnixMicros(time)));
+}
+
+bool ContainsText(std::string_view value, std::string_view text) {
+  return !value.empty() && memmem(value.data(), value.size(), text.data(), text.size()) != nullptr;
+}
+
+}  // namespace
+
+Result<Predicate> Predicate::Create(const Condition& condition) {
+  if (condition.comparison > Comparison::kGreaterOrEqual) {
+    return MakeError(StatusCode::kInvalidArgument, "the condition on \"{}\" has comparison {}",
+                     condition.column, static_cast<int>(condition.comparison));
+  }
+  const bool takes_list = condition.comparison <= Comparison::kNotEqual;
+  if (condition.values.empty() || (condition.values.size() > 1 && !takes_list)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the condition on \"{}\" has {} values; expected {}", condition.column,
+                     condition.values.size(), takes_list ? "at least one" : "one");
+  }
+  Predicate predicate;
+  predicate.source_ = ResolveColumnName(condition.column);
+  predicate.comparison_ = condition.comparison;
+  predicate.texts_ = condition.values;
+  std::ranges::sort(predicate.texts_);
+  for (const std::string& text : predicate.texts_) {
+    if (const auto number = DecimalNumber::Parse(text)) predicate.numbers_.push_back(*number);
+    if (predicate.source_.kind != ColumnSource::Kind::kTime) continue;
+    const Result<Timestamp> time = ParseTime(text);
+    if (!time) return MakeError(time.error());
+    predicate.times_.push_back(*time);
+  }
+  std::ranges::sort(predicate.numbers_);
+  std::ranges::sort(predicate.times_);
+  return predicate;
+}
+
+template <typename Constants, typename Cell>
+bool Predicate::Compare(const Cell& cell, const Constants& constants) const {
+  switch (comparison_) {
+    case Comparison::kEqual:
+      return std::binary_search(constants.begin(), constants.end(), cell);
+    case Comparison::kNotEqual:
+      return !std::binary_search(constants.begin(), constants.end(), cell);
+    case Comparison::kLess:
+      return cell < constants.front();
+    case Comparison::kLessOrEqual:
+      return cell <= constants.front();
+    case Comparison::kGreater:
+      return cell > constants.front();
+    case Comparison::kGreaterOrEqual:
+      return cell >= constants.front();
+  }
+  return false;
+}
+
+bool Predicate::MatchesCell(const JsonValue& cell) const {
+  if (cell.type == JsonType::kNull) return false;
+  const bool is_number = cell.type == JsonType::kNumber;
+  const bool is_ordering = comparison_ > Comparison::kNotEqual;
+  // An import from CSV stores numbers as strings, and "999" must not exceed 1000.
+  if (is_ordering ? !numbers_.empty() : is_number) {
+    const std::optional<DecimalNumber> number = DecimalNumber::Parse(cell.text);
+    return number && Compare(*number, numbers_);
+  }
+  return !is_number && Compare(cell.text, texts_);
+}
+
+bool Predicate::MatchesTime(Timestamp time) const { return Compare(time, times_); }
+
+bool Predicate::MayMatchMemberOf(std::string_view value) const {
+  if (comparison_ != Comparison::kEqual || !numbers_.empty() || texts_.size() > kMaxSearchedTexts)
+    return true;
+  return std::ranges::any_of(texts_, [value](auto& text) { return ContainsText(value, text); }) ||
+         value.find('\\') != std::string_view::npos;
+}
+
+}  // namespace rpstore::query

@@ -1,0 +1,1 @@
+rpstore_add_test(query rpstore_protocol)
