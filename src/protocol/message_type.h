@@ -38,6 +38,7 @@ enum class MessageType : std::uint8_t {
   kHandoff = 48,
   kReadClock = 49,
   kListClaims = 50,
+  kAdvanceClock = 51,
 
   // 64-79: index.
   kPublishDescriptors = 64,
