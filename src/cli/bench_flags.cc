@@ -60,6 +60,11 @@ void AddLoadOptions(Command& command, workload::BenchOptions& options) {
   command.AddOption("--tail-share", &options.tail_share,
                     "Fraction of scans that end at a live tail");
   command.AddFlag("--read-back", &options.read_back, "End by reading every acknowledged record");
+  command.AddOption("--read-back-share", &options.read_back_share,
+                    "Fraction of the history that --read-back reads");
+  command.AddOption("--retention", &options.retention,
+                    "The cluster's retention period. Scans avoid older records, which may be "
+                    "missing; 0s means none");
 }
 
 void AddProcessOptions(Command& command, workload::BenchOptions& options) {

@@ -19,17 +19,20 @@ inline std::int64_t GetUnixTimeNs() {
 class RunClock {
  public:
   explicit RunClock(std::int64_t zero_unix_ns)
-      : zero_(std::chrono::steady_clock::now() +
+      : zero_unix_ns_(zero_unix_ns),
+        zero_(std::chrono::steady_clock::now() +
               std::chrono::nanoseconds(zero_unix_ns - GetUnixTimeNs())) {}
 
   std::int64_t ReadNs() const {
     return std::chrono::nanoseconds(std::chrono::steady_clock::now() - zero_).count();
   }
+  std::int64_t ToUnixNs(std::int64_t time_ns) const { return zero_unix_ns_ + time_ns; }
   void SleepUntil(std::int64_t time_ns) const {
     std::this_thread::sleep_until(zero_ + std::chrono::nanoseconds(time_ns));
   }
 
  private:
+  std::int64_t zero_unix_ns_;
   std::chrono::steady_clock::time_point zero_;
 };
 

@@ -45,6 +45,9 @@ Status ValidateLoad(const BenchOptions& options) {
   }
   RP_RETURN_IF_ERROR(ValidateRange("--scan-size", options.scan_size, 0, 1'000'000));
   RP_RETURN_IF_ERROR(ValidateRange("--tail-share", options.tail_share, 0, 1));
+  RP_RETURN_IF_ERROR(ValidateRange("--read-back-share", options.read_back_share, 0, 1));
+  RP_RETURN_IF_ERROR(
+      ValidateRange("--retention in seconds", ToSeconds(options.retention), 0, kMaxSeconds));
   RP_RETURN_IF_ERROR(ValidateRange("--batch", options.batch_size, 1, 10'000));
   RP_RETURN_IF_ERROR(ValidateRange("--pipeline", options.pipeline_depth, 1, 10'000));
   RP_RETURN_IF_ERROR(

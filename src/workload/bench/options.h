@@ -41,6 +41,8 @@ struct BenchOptions {
   std::chrono::nanoseconds surge_duration{};
   double surge_rate = 0;
   bool read_back = false;
+  double read_back_share = 1;  // Of the history. Every route's newest records are always read.
+  std::chrono::nanoseconds retention{};  // The cluster's setting, or zero if records never expire.
 
   Shard shard;
   // If not zero, this many of the last shards only scan, and the others only write.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "workload/parcel/scan_planner.h"
+
 namespace rpstore::workload {
 
 DatasetTime RunContext::GetScheduledPosition(std::int64_t time_ns) const {
@@ -27,6 +29,13 @@ std::int64_t RunContext::GetScheduledTimeNs(DatasetTime position) const {
   return std::llround(full_rate_ns >= 0 && full_rate_ns < ramp_ns / 2
                           ? std::sqrt(2 * ramp_ns * full_rate_ns)
                           : full_rate_ns + ramp_ns / 2 - surge_ns * (GetSurgeFactor() - 1));
+}
+
+DatasetTime RunContext::GetExpiryCutoff(std::int64_t time_ns) const {
+  if (options.retention.count() == 0) return kNoExpiry;
+  const std::int64_t unix_ns =
+      clock.ToUnixNs(time_ns) + (options.clock_error - options.retention).count();
+  return unix_ns / 1000 - dataset.options().origin_unix_us;
 }
 
 }  // namespace rpstore::workload

@@ -26,6 +26,8 @@ struct RunContext {
   // These two are inverse to each other until the end of the run.
   DatasetTime GetScheduledPosition(std::int64_t time_ns) const;
   std::int64_t GetScheduledTimeNs(DatasetTime position) const;
+  // Returns the key time below which records may have expired by `time_ns`, or kNoExpiry.
+  DatasetTime GetExpiryCutoff(std::int64_t time_ns) const;
 };
 
 }  // namespace rpstore::workload

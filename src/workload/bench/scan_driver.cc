@@ -50,6 +50,12 @@ DatasetTime GetPosition(const RunContext& context, const InsertLedger& ledger,
   return context.options.closed_loop ? ledger.GetPosition() : context.GetScheduledPosition(time_ns);
 }
 
+bool IsInReadBackSample(const RunContext& context, const ScanPlan& plan) {
+  RandomStream random(DeriveSeed(context.dataset.options().seed + plan.interval.route,
+                                 static_cast<std::uint64_t>(plan.interval.to)));
+  return plan.interval.to > 0 || random.DrawFraction() < context.options.read_back_share;
+}
+
 }  // namespace
 
 Measurements RunScans(const RunContext& context, Shard shard, const InsertLedger& ledger,
@@ -66,7 +72,8 @@ Measurements RunScans(const RunContext& context, Shard shard, const InsertLedger
        time_ns += random.DrawIntervalNs(rate)) {
     const std::uint64_t size = options.scan_size > 0 ? options.scan_size : DrawScanSize(random);
     const DatasetTime position = GetPosition(context, ledger, time_ns);
-    pipeline.SendScan(PlanScan(context.dataset, position, size, random, options.tail_share),
+    pipeline.SendScan(PlanScan(context.dataset, position, size, random, options.tail_share,
+                               context.GetExpiryCutoff(time_ns)),
                       time_ns);
   }
   return pipeline.Finish();
@@ -108,7 +115,9 @@ Measurements ReadBackRecords(const RunContext& context, const InsertLedger& ledg
   for (std::uint32_t route = 0; route < context.dataset.options().route_count; ++route) {
     std::uint64_t part_index = route;
     for (const ScanPlan& plan : PlanRouteReadBack(context.dataset, route, position)) {
-      if (options.shard.Owns(part_index++) && !has_failed) pipeline.SendScan(plan, start_ns);
+      if (options.shard.Owns(part_index++) && !has_failed && IsInReadBackSample(context, plan)) {
+        pipeline.SendScan(plan, start_ns);
+      }
     }
   }
   for (const std::uint64_t packed_id : ledger.ListExceptions()) {

@@ -20,7 +20,10 @@ class ScanVerifier {
         ledger_(ledger),
         answer_(answer),
         measurements_(measurements),
-        formatter_(context.dataset) {}
+        formatter_(context.dataset),
+        expiry_cutoff_(context.GetExpiryCutoff(answer.end_ns)) {}
+
+  std::uint64_t expired_count() const { return expired_count_; }
 
   // Returns the first problem of the answer.
   std::optional<std::string> FindProblem() {
@@ -86,6 +89,10 @@ class ScanVerifier {
   }
 
   bool AcceptOmission(const ParcelRecord& record) {
+    if (record.key_time < expiry_cutoff_) {
+      ++expired_count_;
+      return true;
+    }
     if (record.arrival_time < context_.start_position) {
       if (record.arrival_time < kMaxUploadDelay || options_.shard.count == 1) return false;
       // Only the merge knows whether the shard that had to write it finished the earlier run.
@@ -121,6 +128,8 @@ class ScanVerifier {
   const ScanAnswer& answer_;
   Measurements& measurements_;
   RecordFormatter formatter_;
+  const DatasetTime expiry_cutoff_;
+  std::uint64_t expired_count_ = 0;  // Of the records that the answer lacks.
 };
 
 }  // namespace
@@ -129,7 +138,11 @@ void VerifyScan(const RunContext& context, const InsertLedger& ledger, const Sca
                 Measurements& measurements) {
   ++measurements.counters["checked_scans"];
   measurements.counters["checked_records"] += answer.records.size();
-  const auto problem = ScanVerifier(context, ledger, answer, measurements).FindProblem();
+  ScanVerifier verifier(context, ledger, answer, measurements);
+  const auto problem = verifier.FindProblem();
+  if (verifier.expired_count() > 0) {
+    measurements.counters["expired_records"] += verifier.expired_count();
+  }
   if (!problem) return;
   const ScanOptions range = RecordFormatter(context.dataset).MakeScan(answer.interval);
   measurements.AddViolation(fmt::format(

@@ -6,14 +6,20 @@
 namespace rpstore::workload {
 namespace {
 
-std::uint32_t DrawRoute(const Dataset& dataset, DatasetTime time, std::uint64_t size,
-                        RandomStream& random) {
+std::uint64_t CountExpired(const Dataset& dataset, std::uint32_t route, DatasetTime cutoff) {
+  return cutoff == kNoExpiry ? 0 : dataset.CountProduced(route, cutoff);
+}
+
+std::uint32_t DrawRoute(const Dataset& dataset, DatasetTime time, DatasetTime expiry_cutoff,
+                        std::uint64_t size, RandomStream& random) {
   constexpr int kMaxAttempts = 256;
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     // If no popular route has enough records yet, fall back to the popularity of the history.
     const std::uint32_t route =
         dataset.FindRoute(random.DrawFraction(), attempt < kMaxAttempts / 2 ? time : -1);
-    if (dataset.CountProduced(route, time) >= size) return route;
+    if (dataset.CountProduced(route, time) >= CountExpired(dataset, route, expiry_cutoff) + size) {
+      return route;
+    }
   }
   return 0;
 }
@@ -57,11 +63,11 @@ std::uint64_t DrawScanSize(RandomStream& random) {
 }
 
 ScanPlan PlanScan(const Dataset& dataset, DatasetTime position, std::uint64_t size,
-                  RandomStream& random, double tail_share) {
+                  RandomStream& random, double tail_share, DatasetTime expiry_cutoff) {
   // This many consecutive records include `size` whose key timestamps are not skewed.
   const std::uint64_t index_span = size + size / 32 + 2;
   const DatasetTime settled_time = position - dataset.GetUploadDelayBound();
-  const std::uint32_t route = DrawRoute(dataset, settled_time, index_span, random);
+  const std::uint32_t route = DrawRoute(dataset, settled_time, expiry_cutoff, index_span, random);
   const std::uint64_t settled_count = dataset.CountProduced(route, settled_time);
   std::uint64_t first_index = settled_count - std::min(settled_count, index_span);
 
@@ -70,7 +76,9 @@ ScanPlan PlanScan(const Dataset& dataset, DatasetTime position, std::uint64_t si
                 .is_on_busiest_route = route == dataset.FindRoute(0, settled_time)};
   DatasetTime& from = plan.interval.from;
   if (!plan.ends_at_tail) {
-    first_index = random.DrawBelow(first_index + 1);
+    const std::uint64_t min_index =
+        std::min(first_index, CountExpired(dataset, route, expiry_cutoff));
+    first_index = min_index + random.DrawBelow(first_index - min_index + 1);
     plan.interval.to =
         std::min(settled_time, dataset.GetProductionTime({route, first_index + index_span}));
   }

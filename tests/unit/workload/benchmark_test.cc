@@ -13,6 +13,7 @@
 #include "workload/bench/report_file.h"
 #include "workload/bench/report_text.h"
 #include "workload/bench/scan_verifier.h"
+#include "workload/parcel/scan_planner.h"
 
 namespace rpstore::workload {
 namespace {
@@ -272,6 +273,30 @@ TEST_F(BenchmarkTest, DetectsEachKindOfWrongAnswer) {
 TEST_F(BenchmarkTest, DetectsLostInsert) {
   store_.stores_faulty_insert = false;
   EXPECT_THAT(FindViolations(), Contains(HasSubstr("lacks acknowledged")));
+}
+
+TEST_F(BenchmarkTest, RetentionExcusesOnlyOlderRecords) {
+  options_.route_count = 1;
+  options_.duration = {};
+  const Report preload = RunWith(options_).value();
+  // A third of the history's six hours.
+  store_.records.erase(store_.records.begin(), std::next(store_.records.begin(), 1000));
+  options_.retention = std::chrono::hours(3);
+  const Report report = RunWith(options_, preload).value();
+  EXPECT_THAT(report.measurements.violations, IsEmpty());
+  EXPECT_EQ(report.GetCounter("expired_records"), 1000);
+  options_.retention = std::chrono::hours(5);
+  EXPECT_THAT(RunWith(options_, preload).value().measurements.violations,
+              Contains(HasSubstr("lacks acknowledged")));
+}
+
+TEST_F(BenchmarkTest, SampledReadBackIncludesTheNewestRecords) {
+  options_.route_count = 1;
+  options_.preload_records = kMaxScanSize + 1000;
+  options_.scan_rate = 0;
+  options_.read_back_share = 0;
+  const Report report = RunWith(options_).value();
+  EXPECT_NEAR(report.GetCounter("read_back_records"), store_.records.size() - kMaxScanSize, 200);
 }
 
 TEST_F(BenchmarkTest, DetectsStoredRefusal) {

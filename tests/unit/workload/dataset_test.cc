@@ -187,6 +187,15 @@ TEST(ArrivalScheduleTest, ShardsAndStepsPartitionTheArrivals) {
   EXPECT_TRUE(combined == ArrivalSchedule(dataset, 34, {}, 0).TakeArrivals(5 * kDatasetSecond));
 }
 
+TEST(ScanPlannerTest, ScansStartAfterTheExpiryCutoff) {
+  const Dataset dataset = MakeDataset(100'000);
+  const DatasetTime cutoff = -dataset.options().history_span / 2;
+  RandomStream random(2);
+  for (int round = 0; round < 500; ++round) {
+    ASSERT_GE(PlanScan(dataset, kPosition, 100, random, 0.5, cutoff).interval.from, cutoff);
+  }
+}
+
 TEST(ScanPlannerTest, ScansHaveTheDrawnSize) {
   const Dataset dataset = MakeDataset(100'000);
   RandomStream random(2);
