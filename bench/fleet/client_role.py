@@ -7,17 +7,19 @@ import re
 import shlex
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from fleet.machine import MachineRun, wait_for_exit
 from fleet.report_exchange import (ReportMerger, fetch_report, get_report_path, publish_report,
                                    serve_reports)
-from fleet.scenario import SideCommand, format_options
+from fleet.scenario import Fault, SideCommand, format_options
 from fleet.timetable import TrafficPhase, sleep_until
 from harness.script import log_failure, log_progress
 
 _MAX_PROBED_SERVERS = 30
 _HISTORY_RATE = 50
 _TAIL_SAMPLE_SECONDS = 10
+_REBUILD_POLL_SECONDS = 4
 _MAX_BACKGROUND_TASKS = 32
 
 
@@ -33,7 +35,7 @@ class ClientRole:
                              if host == run.host]
         self._merger = ReportMerger(run, self._shard_hosts)
         self._merge_thread = ThreadPoolExecutor(max_workers=1)
-        self._previous_step_name: str | None = None
+        self._resume_paths: dict[int, Path] = {}  # By shard.
         self._background = ThreadPoolExecutor(_MAX_BACKGROUND_TASKS)
 
     def run_phases(self) -> None:
@@ -52,14 +54,17 @@ class ClientRole:
         self._run_step("preload", timetable.preload_start, timetable.floor_start,
                        "--seed", round(timetable.start), "--route-prefix=R", "--duration=0s",
                        *format_options(scenario.dataset), *profiles[0])
+        if self._is_first_writer and scenario.retention:
+            self._background.submit(self._set_retention)
         self._start_probe("idle", timetable.floor_start, scenario.floor_seconds)
         for phase, next_profile in zip(timetable.traffic_phases, profiles[1:]):
             self._run_traffic(phase)
             self._run_step(f"{phase.traffic.name}.resend", phase.end, phase.end,
                            "--duration=0s", *next_profile)
         self._run_step("read-back", timetable.read_back_start + 1, timetable.end,
-                       "--duration=0s", "--read-back", "--timeout=30s")
-        if self._is_first_writer:
+                       "--duration=0s", "--read-back", "--timeout=30s",
+                       *format_options(scenario.read_back))
+        if self._is_first_writer and scenario.verifies_replicas:
             self._run_command("verify", timetable.read_back_start, "verify")
 
     def _join_cluster(self) -> None:
@@ -77,6 +82,13 @@ class ClientRole:
             raise OSError(f"init printed no seeds: {path.read_text()}")
         os.environ["RPSTORE_CLUSTER_ID"] = match[1]
 
+    def _set_retention(self) -> None:
+        start = self._run.timetable.floor_start
+        self._run_command("retention", start, "config", "set", "retention",
+                          self._run.scenario.retention, "--accept-data-loss")
+        self._run_command("copies", start + self._run.scenario.settle_seconds / 2,
+                          "copies", "delete", "--reason", "cutoff")
+
     def _run_traffic(self, phase: TrafficPhase) -> None:
         traffic = phase.traffic
         self._start_probe(traffic.name, phase.steady_start, traffic.steady_seconds)
@@ -84,20 +96,34 @@ class ClientRole:
             self._background.submit(self._check_history, phase)
             if traffic.watched_route:
                 self._background.submit(self._count_tail_groups, phase)
+            for fault in traffic.faults:
+                if fault.kind == "loss":
+                    self._background.submit(self._time_rebuild, phase, fault)
         for command in traffic.commands:
             self._start_side_command(phase, command)
-        self._run_step(traffic.name, phase.start, phase.end,
-                       "--scan-shards", len(self._run.fleet.dispatchers),
+        scan_shard_count = 0 if traffic.is_closed_loop else len(self._run.fleet.dispatchers)
+        self._run_step(traffic.name, phase.start, phase.end, "--scan-shards", scan_shard_count,
                        f"--warmup={traffic.cold_start_seconds}s",
                        f"--duration={traffic.steady_seconds}s",
                        f"--cooldown={traffic.cooldown_seconds}s", *format_options(traffic.options))
+        if traffic.is_closed_loop:
+            self._fetch_merged_report(phase)
+
+    def _fetch_merged_report(self, phase: TrafficPhase) -> None:
+        """Closed-loop shards end at different records, so the next step resumes all of them."""
+        run, name = self._run, phase.traffic.name
+        path = run.work_directory / f"{name}.merged.json"
+        if not fetch_report(run, run.fleet.writers[0], f"{name}.json", path, phase.end):
+            raise TimeoutError(f"{run.fleet.writers[0]} has not published the report of {name}")
+        self._resume_paths = dict.fromkeys(self._live_shards, path)
 
     def _run_step(self, name: str, start: float, deadline: float, *options: object) -> None:
         """Runs this machine's shards of `rpstore bench`, each resuming its previous step."""
         run, processes = self._run, {}
+        if run.scenario.retention:
+            options = (*options, f"--retention={run.scenario.retention}")
         for index in self._live_shards:
-            resume = ([f"--resume={get_report_path(run, self._previous_step_name, index)}"]
-                      if self._previous_step_name else [])
+            resume = [f"--resume={self._resume_paths[index]}"] if self._resume_paths else []
             path = get_report_path(run, name, index)
             processes[index, path] = run.start_program(
                 path.stem, "rpstore", "bench", "--shard", f"{index}/{len(self._shard_hosts)}",
@@ -115,7 +141,7 @@ class ClientRole:
         seconds_path = run.work_directory / f"{name}.seconds"
         seconds_path.write_text(f"{time.time() - start:.1f}")
         run.save_file(seconds_path)
-        self._previous_step_name = name
+        self._resume_paths = {index: path for index, path in processes}
         if self._is_first_writer:
             self._merge_thread.submit(self._merger.merge_step, name, deadline)
 
@@ -157,6 +183,22 @@ class ClientRole:
         path = self._run.work_directory / f"{traffic.name}.tail-groups.json"
         path.write_text(json.dumps(counts))
         self._run.save_file(path)
+
+    def _time_rebuild(self, phase: TrafficPhase, fault: Fault) -> None:
+        """Saves the time from the loss of a server until every group has three replicas again."""
+        name = f"{phase.traffic.name}.{fault.name}"
+        with log_failure(f"the rebuild after {name}"):
+            for second in range(2 * _REBUILD_POLL_SECONDS, fault.duration_seconds + 1,
+                                _REBUILD_POLL_SECONDS):
+                sleep_until(phase.start + fault.at_seconds + second)
+                process = self._run.start_program(f"{name}.status-{second}", "rpstore", "status",
+                                                  "--json")
+                if not json.loads(wait_for_exit(process, phase.end))["groups_under_replicated"]:
+                    path = self._run.work_directory / f"{name}.seconds"
+                    path.write_text(str(second))
+                    self._run.save_file(path)
+                    return
+            raise TimeoutError(f"groups lack a replica after {fault.duration_seconds} s")
 
     def _check_history(self, phase: TrafficPhase) -> None:
         """Covers the first second after an acknowledgment, which dispatchers cannot check."""

@@ -49,6 +49,11 @@ def compute_class_quantiles(timeline: Sequence[Json], quantile: float = 0.99) ->
     return [Histogram(timeline, name).compute_quantile_ms(quantile) for name in SCAN_CLASSES]
 
 
+def _compute_pooled_p99(timeline: Sequence[Json]) -> list[float]:
+    return [Histogram(timeline, *names).compute_quantile_ms()
+            for names in (SCAN_CLASSES, ["scan_history"])]
+
+
 def _compute_worst_window_p99(timeline: Sequence[Json]) -> float:
     starts = range(max(1, len(timeline) - _WINDOW_SECONDS + 1))
     windows = (timeline[start:start + _WINDOW_SECONDS] for start in starts)
@@ -73,6 +78,7 @@ def _list_steady_rows(phase: TrafficPhase, measurements: Json) -> Iterator[Row]:
     yield "scan p50", compute_class_quantiles(steady, 0.5)
     yield "scan p90", compute_class_quantiles(steady, 0.9)
     yield "scan p99", compute_class_quantiles(steady)
+    yield "pooled scan p99: all / history", _compute_pooled_p99(steady)
     counts = {name: histogram["count"] for name, histogram in latencies.items()}
     scan_count = max(1, sum(counts.get(name, 0) for name in SCAN_CLASSES))
     yield ("% of scans with a forward / with an IAM",
@@ -109,6 +115,32 @@ def _list_period_rows(phase: TrafficPhase, timeline: Sequence[Json],
             Histogram(seconds, "insert").max_ms])
 
 
+def _list_rebuild_rows(run: RunResult, phase: TrafficPhase,
+                       timeline: Sequence[Json]) -> Iterator[Row]:
+    for fault in (fault for fault in phase.traffic.faults if fault.kind == "loss"):
+        seconds = next(map(int, run.read_files(f"{phase.traffic.name}.{fault.name}.seconds")),
+                       math.inf)
+        rebuild = timeline[fault.at_seconds:][
+            _FAILOVER_SECONDS:int(min(seconds, fault.duration_seconds))]
+        yield f"{fault.name}: seconds until it is rebuilt", [seconds]
+        yield f"{fault.name}: scan p99 meanwhile", compute_class_quantiles(rebuild)
+        yield f"{fault.name}: pooled scan p99: all / history", _compute_pooled_p99(rebuild)
+
+
+def _list_cost_rows(run: RunResult, phase: TrafficPhase, report: Json) -> Iterator[Row]:
+    seconds, insert_rate = phase.traffic.steady_seconds, report["inserts_per_second"]
+    cores = sum_metric(run.machines, phase, "process_cpu_seconds") / seconds
+    yield ("inserts per second / servers' cores / their us per insert, with the scans",
+           [insert_rate, cores, 1e6 * cores / insert_rate if insert_rate else math.nan])
+    footprints = [json.loads(text)
+                  for text in run.read_files(f"{phase.traffic.name}.footprint.json")]
+    read_bytes = sum_metric(run.machines, phase, "process_read_bytes")
+    yield ("per server: mean KB/s read from disk / most MiB on disk / most MiB resident",
+           [read_bytes / 1000 / seconds / len(run.list_machines("server")),
+            *(max((footprint[name] for footprint in footprints), default=math.nan)
+              for name in ("disk_mib", "resident_mib"))])
+
+
 def _list_usage_rows(run: RunResult, phase: TrafficPhase) -> Iterator[Row]:
     yield ("elections / leadership transfers / handoffs",
            [sum_metric(run.machines, phase, name) for name in
@@ -135,7 +167,9 @@ def list_rows(run: RunResult, external_faults: Sequence[Period]) -> Iterator[Row
             continue
         measurements = report["measurements"]
         rows = [*_list_steady_rows(phase, measurements), *_list_probe_rows(run, phase.traffic.name),
-                *_list_usage_rows(run, phase), *_list_surge_rows(phase, report)]
+                *_list_usage_rows(run, phase), *_list_cost_rows(run, phase, report),
+                *_list_surge_rows(phase, report),
+                *_list_rebuild_rows(run, phase, measurements["timeline"])]
         for period in run.list_periods(phase, external_faults):
             rows += _list_period_rows(phase, measurements["timeline"], period)
         rows.append(("records checked / violations",
@@ -147,3 +181,5 @@ def list_rows(run: RunResult, external_faults: Sequence[Period]) -> Iterator[Row
         yield ("read-back: records / failed scans / violations",
                [counters.get("read_back_records", 0), counters.get("read_back_errors", 0),
                 report["measurements"]["violation_count"]])
+        if run.scenario.retention:
+            yield "read-back: expired records", [counters.get("expired_records", 0)]

@@ -103,6 +103,7 @@ class ReportMerger:
                 *(f"--earlier={path}" for path in earlier_paths)).wait_for_success()
         if merged_path.exists():
             self._merged_paths.append(merged_path)
+            publish_report(self._run, merged_path)
             self._run.save_file(merged_path)
             self._run.save_file(merged_path.with_suffix(".log"))
 

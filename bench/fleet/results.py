@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from statistics import fmean
 
-from fleet.scenario import read_scenario
+from fleet.scenario import read_variants
 from fleet.timetable import Timetable, TrafficPhase
 from fleet.usage import COLUMNS, Usage, read_usage
 from harness import Json
@@ -46,9 +46,10 @@ class RunResult:
     def __init__(self, directories: Sequence[Path]) -> None:
         descriptions = [json.loads((path / "run.json").read_text()) for path in directories]
         self.name = directories[0].name
-        self.build: str = descriptions[0]["build"]
-        self.scenario = read_scenario(directories[0] / "scenario.toml",
-                                      descriptions[0]["server_count"])
+        variant = descriptions[0].get("variant", "")
+        self.build = f"{descriptions[0]['build']} {variant}".strip()
+        self.scenario = read_variants(directories[0] / "scenario.toml",
+                                      descriptions[0]["server_count"])[variant]
         self.timetable = Timetable(self.scenario, descriptions[0]["start"])
         self.machines = [MachineResult(description["host"], description["role"], path,
                                        read_usage(path.parent / "usage.csv"))

@@ -13,10 +13,11 @@ from contextlib import contextmanager
 from datetime import datetime, timezone
 from pathlib import Path
 
+import psutil  # type: ignore[import]
 from fleet.machine import MachineRun, wait_for_exit
-from fleet.scenario import Fault
+from fleet.scenario import Fault, format_options
 from fleet.timetable import TrafficPhase, sleep_until
-from harness import Process
+from harness import Process, measure_disk_bytes
 from harness.cpu_steal import steal_cpu_time
 from harness.script import log_failure
 
@@ -39,19 +40,27 @@ class ServerRole:
                           "--port", run.fleet.floor_port)
 
     def run_phases(self) -> None:
-        for phase in self._run.timetable.traffic_phases:
-            if time.time() < phase.steady_start:
-                sleep_until(phase.steady_start)
-                with log_failure("reading the metrics"), self._record_metrics(phase.traffic.name):
-                    sleep_until(phase.steady_end)
-            for fault in phase.traffic.faults:
-                with log_failure(f"fault {fault.name}"):
-                    if time.time() < phase.start + fault.at_seconds and self._is_hit(phase, fault):
-                        self._inject_fault(phase, fault)
+        is_lost = not all(map(self._run_phase, self._run.timetable.traffic_phases))
         sleep_until(self._run.timetable.end)
         shutil.rmtree(self._runtime_directory, ignore_errors=True)
-        if not self._node.is_running():
+        if not is_lost and not self._node.is_running():
             self._node.wait_for_success()
+
+    def _run_phase(self, phase: TrafficPhase) -> bool:
+        """Returns False if a fault has removed this server from the run."""
+        if time.time() < phase.steady_start:
+            sleep_until(phase.steady_start)
+            with log_failure("reading the metrics"):
+                with self._record_metrics(phase.traffic.name):
+                    sleep_until(phase.steady_end)
+                self._record_footprint(phase.traffic.name)
+        for fault in phase.traffic.faults:
+            with log_failure(f"fault {fault.name}"):
+                if time.time() < phase.start + fault.at_seconds and self._is_hit(phase, fault):
+                    self._inject_fault(phase, fault)
+                    if fault.kind == "loss":
+                        return False
+        return True
 
     def _start_node(self) -> Process:
         fleet = self._run.fleet
@@ -61,7 +70,8 @@ class ServerRole:
             "--runtime-dir", self._runtime_directory, "--join", fleet.seeds,
             "--listen", f"{self._ip_address}:{fleet.port}", "--advertise", self._address,
             "--http", f"{self._ip_address}:{fleet.http_port}", "--zone", f"zone{self._zone}",
-            f"--tls-dir={tls_directory / 'node'}" if tls_directory else "--insecure")
+            f"--tls-dir={tls_directory / 'node'}" if tls_directory else "--insecure",
+            *format_options(self._run.scenario.server))
 
     def _read_metrics(self) -> dict[str, float]:
         fleet, context = self._run.fleet, None
@@ -74,7 +84,17 @@ class ServerRole:
         with urllib.request.urlopen(url, timeout=10, context=context) as response:
             lines = response.read().decode().splitlines()
         samples = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
-        return {series: float(value) for series, value in samples}
+        process = psutil.Process(self._node.pid)
+        return {"rpstore_process_cpu_seconds": sum(process.cpu_times()[:2]),
+                "rpstore_process_read_bytes": process.io_counters().read_bytes,
+                **{series: float(value) for series, value in samples}}
+
+    def _record_footprint(self, period_name: str) -> None:
+        path = self._run.work_directory / f"{period_name}.footprint.json"
+        path.write_text(json.dumps(
+            {"disk_mib": measure_disk_bytes(self._run.work_directory / "data") >> 20,
+             "resident_mib": self._node.measure_resident_bytes() >> 20}))
+        self._run.save_file(path)
 
     @contextmanager
     def _record_metrics(self, period_name: str) -> Iterator[None]:
@@ -100,7 +120,8 @@ class ServerRole:
             f"{phase.traffic.name}.{fault.name}.locate", "rpstore", "locate", "--json",
             "--seeds", self._address, f"R{fault.route}/{key_time:%Y-%m-%dT%H:%M:%S.%f}Z/0")
         replicas = json.loads(wait_for_exit(locate, fault_time))["replicas"]
-        return any(replicas[index] == self._address for index in fault.replica_indexes)
+        return any(replicas[index].partition("/")[0] == self._address
+                   for index in fault.replica_indexes)
 
     def _inject_fault(self, phase: TrafficPhase, fault: Fault) -> None:
         start = phase.start + fault.at_seconds
@@ -113,6 +134,8 @@ class ServerRole:
         elif fault.kind == "steal":
             with self._record_metrics(f"{phase.traffic.name}.{fault.name}"):
                 steal_cpu_time(fault.steal_percent, start + fault.duration_seconds)
+        elif fault.kind == "loss":
+            self._node.kill()
         else:
             self._node.kill()
             shutil.rmtree(self._runtime_directory)  # A reboot loses the witness.

@@ -34,7 +34,8 @@ class Timetable:
         self.preload_start = start + scenario.start_seconds
         self.floor_start = self.preload_start + scenario.preload_seconds
         self.traffic_phases: list[TrafficPhase] = []
-        end, key_time = self.floor_start + scenario.floor_seconds, self.preload_start
+        end = self.floor_start + scenario.floor_seconds + scenario.settle_seconds
+        key_time = self.preload_start
         for traffic in scenario.traffic:
             self.traffic_phases.append(TrafficPhase(traffic, end + _CLIENT_SETUP_SECONDS, key_time))
             end, key_time = self.traffic_phases[-1].end, key_time + traffic.load_seconds

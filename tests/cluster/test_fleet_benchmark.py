@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from fleet.scenario import read_scenario
+from fleet.scenario import read_variants
 from harness import Process, get_binary_path, issue_certificates, reserve_port, wait_until
 
 BENCH_DIRECTORY = Path(__file__).parents[2] / "bench"
@@ -84,9 +84,9 @@ def test_machines_run_all_phases_and_the_report_has_their_figures(tmp_path):
 @pytest.mark.parametrize("path", sorted((BENCH_DIRECTORY / "fleet/scenarios").glob("*.toml")),
                          ids=lambda path: path.stem)
 def test_faults_of_shipped_scenarios_are_within_the_cooldown(path):
-    scenario = read_scenario(path, server_count=60)
-    assert scenario.dataset["preload"] > 0
-    for traffic in scenario.traffic:
+    scenarios = read_variants(path, server_count=60).values()
+    assert all(scenario.dataset["preload"] > 0 for scenario in scenarios)
+    for traffic in (traffic for scenario in scenarios for traffic in scenario.traffic):
         for fault in traffic.faults:
             assert fault.at_seconds >= traffic.cold_start_seconds + traffic.steady_seconds
             assert fault.at_seconds + fault.duration_seconds <= traffic.load_seconds
@@ -95,4 +95,17 @@ def test_faults_of_shipped_scenarios_are_within_the_cooldown(path):
 def test_scenario_with_an_unknown_key_is_refused(tmp_path):
     (tmp_path / "scenario.toml").write_text("preload_second = 1" + SCENARIO)
     with pytest.raises(SystemExit, match="preload_second"):
-        read_scenario(tmp_path / "scenario.toml", server_count=3)
+        read_variants(tmp_path / "scenario.toml", server_count=3)
+
+
+def test_variant_overrides_only_its_own_keys(tmp_path):
+    (tmp_path / "scenario.toml").write_text(SCENARIO + """
+[variants.large]
+dataset.preload = 9000
+traffic.prompt.options.scan-rate = 50
+[variants.plain]
+""")
+    large, plain = read_variants(tmp_path / "scenario.toml", server_count=3).values()
+    assert large.dataset == {**plain.dataset, "preload": 9000}
+    assert large.traffic[0].options == {"insert-rate": 100, "scan-rate": 50}
+    assert plain.traffic[0].options == {"insert-rate": 100, "scan-rate": 20}
