@@ -13,6 +13,28 @@ constexpr std::size_t kSeedsPerClient = 10;
 constexpr double kClientMegabitsPerSecond = 1400;
 constexpr Duration kGroupFoundingTime = std::chrono::seconds(20);
 
+// `replicas` starts with the leader.
+std::vector<std::size_t> ListFaultTargets(const FleetOptions& options,
+                                          const std::vector<std::size_t>& replicas) {
+  switch (options.fault_target) {
+    case FaultTarget::kLeader:
+      return {replicas[0]};
+    case FaultTarget::kFollower:
+      return {replicas[1]};
+    case FaultTarget::kFollowers:
+      return {replicas[1], replicas[2]};
+    case FaultTarget::kMembers:
+      return replicas;
+    case FaultTarget::kZone:
+      break;
+  }
+  std::vector<std::size_t> zone;
+  for (std::size_t index = replicas[0] % kZoneCount; index < options.server_count;
+       index += kZoneCount)
+    zone.push_back(index);
+  return zone;
+}
+
 }  // namespace
 
 Fleet::Fleet(const FleetOptions& options)
@@ -64,17 +86,18 @@ std::vector<SimClient*> Fleet::AddClients(std::size_t count, const ClientOptions
 void Fleet::InjectFault(std::string_view key) {
   SimulatedWorld& world = cluster_.world();
   const std::vector<std::size_t> replicas = cluster_.FindReplicaNodes(key);
-  if (replicas.size() < 2) {
+  if (replicas.size() < 3) {
     return world.ScheduleAction(milliseconds(10),
                                 [this, key = std::string(key)] { InjectFault(key); });
   }
-  const std::size_t target = replicas[options_.fault_target == FaultTarget::kFollower ? 1 : 0];
-  const std::size_t stride =
-      options_.fault_target == FaultTarget::kZone ? kZoneCount : cluster_.node_count();
   const std::chrono::seconds duration(options_.fault_duration_seconds);
-  fmt::print("fault at {}\n", cluster_.machine(target).name());
-  for (std::size_t index = target % stride; index < cluster_.node_count(); index += stride) {
+  for (const std::size_t index : ListFaultTargets(options_, replicas)) {
     SimulatedMachine& machine = cluster_.machine(index);
+    fmt::print("fault at {}\n", machine.name());
+    if (options_.fault == FaultKind::kSteal) {
+      hosts_[index].StealCpuTime(options_.steal_percent / 100.0, world.Now() + duration);
+      continue;
+    }
     if (options_.fault == FaultKind::kPowerLoss) machine.CutPower();
     if (options_.fault == FaultKind::kCrash) machine.Crash();
     if (options_.fault == FaultKind::kPause) hosts_[index].PauseServer(duration);

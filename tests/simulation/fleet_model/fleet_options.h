@@ -8,9 +8,9 @@
 
 namespace rpstore::fleet_model {
 
-enum class FaultKind : std::uint8_t { kNone, kPowerLoss, kCrash, kPause, kCutOff };
+enum class FaultKind : std::uint8_t { kNone, kPowerLoss, kCrash, kPause, kCutOff, kSteal };
 // Relative to the group that owns the tail of the busiest route.
-enum class FaultTarget : std::uint8_t { kLeader, kFollower, kZone };
+enum class FaultTarget : std::uint8_t { kLeader, kFollower, kFollowers, kMembers, kZone };
 
 // A period in which the dataset's time, and thus the insert rate, is multiplied by `factor`.
 struct Surge {
@@ -56,6 +56,7 @@ struct FleetOptions {
   FaultTarget fault_target = FaultTarget::kLeader;
   int fault_second = 10;
   int fault_duration_seconds = 30;
+  int steal_percent = 60;
 
   std::size_t listed_server_count = 5;
   bool prints_probes = false;

@@ -18,6 +18,8 @@ class HostContention {
   void Start(double slowdown);
   // Pauses may overlap. The server resumes at the end of the last.
   void PauseServer(Duration duration);
+  // Takes `fraction` of the core until `end_time`, in short suspensions.
+  void StealCpuTime(double fraction, TimePoint end_time);
 
  private:
   using Seconds = std::chrono::duration<double>;
@@ -28,8 +30,6 @@ class HostContention {
   void StartSuspension();
   void StartLongSuspension();
   void StartSlowPeriod();
-  // Takes `fraction` of the core until `end_time`, in short suspensions.
-  void StealCpuTime(double fraction, TimePoint end_time);
   // Log-uniform, from `min` to `max`.
   Seconds DrawDuration(Seconds min, Seconds max);
   void SuspendCore(Seconds duration);

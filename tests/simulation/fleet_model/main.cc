@@ -87,13 +87,19 @@ void AddFaultOptions(CLI::App& command, FleetOptions& options) {
             {{"power-loss", FaultKind::kPowerLoss},
              {"crash", FaultKind::kCrash},
              {"pause", FaultKind::kPause},
-             {"cut-off", FaultKind::kCutOff}},
+             {"cut-off", FaultKind::kCutOff},
+             {"steal", FaultKind::kSteal}},
             "The fault to inject");
   AddChoice(command, "--fault-target", options.fault_target,
             {{"leader", FaultTarget::kLeader},
              {"follower", FaultTarget::kFollower},
+             {"followers", FaultTarget::kFollowers},
+             {"members", FaultTarget::kMembers},
              {"zone", FaultTarget::kZone}},
-            "The busiest tail's leader (the default), its follower, or the leader's zone");
+            "Replicas of the busiest tail (by default its leader), or the leader's zone");
+  command
+      .add_option("--steal-percent", options.steal_percent, "CPU time that `--fault steal` takes")
+      ->check(CLI::Range(1, 99));
   command.add_option("--fault-time", options.fault_second, "The second in which the fault starts");
   command.add_option("--fault-duration", options.fault_duration_seconds, "Seconds until it ends");
 }
