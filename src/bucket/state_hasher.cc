@@ -11,7 +11,7 @@ Result<std::uint64_t> HashRecords(const ReadResult& read, std::uint64_t hash) {
   const Result<DecodedEntries> decoded = DecodeRuns(read.runs, read.covered);
   if (!decoded) return MakeError(decoded.error());
   for (const Entry& entry : decoded->entries) {
-    hash = ComputeChecksum(entry.value, ComputeChecksum(entry.key, hash));
+    hash = ComputeChecksum(entry.value, ComputeChecksum(entry.key, hash + entry.commit_time));
   }
   return hash;
 }
@@ -39,9 +39,10 @@ void StateHasher::ReadNextChunk() {
     return;
   }
   const PinnedInterval interval = unread_.front();
-  interval.snapshot->Read(interval.range, {}, guard_.Wrap([this](Result<ReadResult> read) {
-    read ? HashChunk(std::move(*read)) : Fail(read.error());
-  }));
+  interval.snapshot->Read(interval.range, {.includes_commit_times = true},
+                          guard_.Wrap([this](Result<ReadResult> read) {
+                            read ? HashChunk(std::move(*read)) : Fail(read.error());
+                          }));
 }
 
 void StateHasher::HashChunk(ReadResult read) {

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/commit_time.h"
 #include "base/key_range.h"
 #include "base/slice.h"
 #include "format/block_header.h"
@@ -18,6 +19,7 @@ struct Entry {
   std::string_view key;
   std::string_view value;
   bool tombstone = false;
+  CommitTime commit_time : kCommitTimeBits = 0;  // Not part of a block: see BlockRun.
 
   bool operator==(const Entry&) const = default;
 };
@@ -27,6 +29,13 @@ struct Entry {
 struct BlockRun {
   KeyRange clip;
   std::vector<Slice> blocks;
+  // Either empty, or one for each block: its format/commit_time_column.h, or an empty slice if all
+  // its commit times are 0.
+  std::vector<Slice> commit_time_columns;
+
+  Slice GetCommitTimeColumn(std::size_t index) const {
+    return commit_time_columns.empty() ? Slice() : commit_time_columns[index];
+  }
 };
 
 inline std::uint64_t CountBlockBytes(const std::vector<BlockRun>& runs) {

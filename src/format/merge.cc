@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/planted_bug.h"
+#include "format/commit_time_column.h"
 #include "format/exponential_search.h"
 
 namespace rpstore {
@@ -42,7 +43,7 @@ RunMerger::RunMerger(std::span<const BlockRun> runs, const KeyRange& range,
   heap_.reserve(runs.size());
   for (const BlockRun& run : runs) {
     KeyRange clip = IsBugPlanted("ignore_clip_bounds") ? range : run.clip.Intersect(range);
-    if (!clip.empty()) cursors_.push_back({std::move(clip), run.blocks});
+    if (!clip.empty()) cursors_.push_back({std::move(clip), run.blocks, run.commit_time_columns});
   }
 }
 
@@ -60,12 +61,9 @@ Result<RunMerger::Batch> RunMerger::TakeBatch(DecodedEntries& output) {
     std::size_t skipped_count = 0;
     if (cursor.remaining.empty()) {
       const bool is_whole = IsWholeBlock(cursor);
-      cursor.entries.clear();
-      cursor.entries.swap(output.entries);
-      const auto decoded = DecodeVerifiedBlock(cursor.header, {&cursor.range, is_whole}, output);
-      cursor.entries.swap(output.entries);
-      if (!decoded) return MakeError(decoded.error());
-      cursor.remaining = *decoded;
+      if (Status status = DecodeCurrentBlock(cursor, is_whole, output); !status.ok()) {
+        return MakeError(std::move(status));
+      }
       if (is_whole) batch = {cursor.remaining, &cursor.blocks.front()};
     } else if (cursor.key == last_key_) {
       skipped_count = 1;
@@ -100,6 +98,19 @@ Status RunMerger::SeekBlock(Cursor& cursor) {
     }
   }
   return {};
+}
+
+Status RunMerger::DecodeCurrentBlock(Cursor& cursor, bool skips_values, DecodedEntries& output) {
+  cursor.entries.clear();
+  cursor.entries.swap(output.entries);
+  const auto decoded = DecodeVerifiedBlock(cursor.header, {&cursor.range, skips_values}, output);
+  cursor.entries.swap(output.entries);
+  if (!decoded) return decoded.error();
+  cursor.remaining = *decoded;
+  if (cursor.commit_time_columns.empty()) return {};
+  return DecodeCommitTimes(cursor.blocks.front(),
+                           cursor.commit_time_columns.last(cursor.blocks.size()).front(),
+                           cursor.entries);
 }
 
 Status RunMerger::AdvanceCursor(Cursor& cursor, std::size_t count) {

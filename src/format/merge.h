@@ -13,7 +13,8 @@ namespace rpstore {
 const Entry* FindEntry(std::span<const Entry> entries, std::string_view key);
 
 // Yields the newest version of each key of a range, tombstones included, in ascending order. It
-// decodes each block when the merge reaches it, and verifies all blocks.
+// decodes each block, and its commit times if the run has them, when the merge reaches it, and
+// verifies all blocks.
 class RunMerger {
  public:
   // Consecutive entries of the result that come from one block.
@@ -34,7 +35,9 @@ class RunMerger {
   struct Cursor {
     KeyRange range;
     std::span<const Slice> blocks;  // The current block and its successors.
-    BlockHeader header;             // Of the current block.
+    // Ends with the commit time columns of `blocks`, unless it is empty.
+    std::span<const Slice> commit_time_columns;
+    BlockHeader header;  // Of the current block.
     std::vector<Entry> entries;
     std::span<const Entry> remaining;  // Empty until the current block is decoded.
     std::string_view key;              // At most the next key of the run; exact once decoded.
@@ -43,6 +46,8 @@ class RunMerger {
   static bool IsLater(const Cursor* left, const Cursor* right);
   // Adds `cursor` to the heap at the first of its blocks that overlaps its range, if any does.
   Status SeekBlock(Cursor& cursor);
+  // Makes the entries of the current block that are in the cursor's range its remaining ones.
+  static Status DecodeCurrentBlock(Cursor& cursor, bool skips_values, DecodedEntries& output);
   // Adds `cursor` to the heap at the entry after the next `count` ones.
   Status AdvanceCursor(Cursor& cursor, std::size_t count);
   void PushCursor(Cursor& cursor, std::string_view key);

@@ -8,7 +8,7 @@ namespace rpstore::storage {
 namespace {
 
 // The record header, its alignment, and its pointer in a half-full leaf.
-constexpr std::uint64_t kRecordOverheadBytes = 28;
+constexpr std::uint64_t kRecordOverheadBytes = sizeof(ArenaRecord) + 20;
 // At this rate a store flushes every minute or so, which would undo a thorough compaction.
 constexpr std::uint64_t kBusyBytesPerSecond = std::uint64_t{512} << 10;
 // A store that is not busy sorts and encodes its records as they arrive, so that scans need not.
@@ -53,6 +53,11 @@ void PartitionedStore::RemoveBoundary(std::string_view key) {
   compactor_.NotifyChanged();
 }
 
+void PartitionedStore::SetCommitTime(CommitTime time) {
+  RP_CHECK(time <= kMaxCommitTime);
+  commit_time_ = time;
+}
+
 void PartitionedStore::EraseRange(const KeyRange& range) {
   for (Partition& partition : partitions_.FindOverlapping(range)) {
     partition.memtable.EraseRange(range);
@@ -76,7 +81,7 @@ Status PartitionedStore::AddRuns(const KeyRange& range, const std::vector<BlockR
   std::vector<Run> added_runs;
   std::uint64_t memory_bytes = 0;
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
-    auto tables = CreateBlockTables(*run, range);
+    auto tables = CreateBlockTables(*run, range, commit_time_);
     if (!tables) return tables.error();
     added_runs.push_back({partitions_.AllocateSequence(), std::move(*tables)});
     for (const Slice& block : run->blocks) memory_bytes += block.size();

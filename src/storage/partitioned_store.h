@@ -23,8 +23,13 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   void AddBoundary(std::string_view key) override { partitions_.AddBoundary(key); }
   void RemoveBoundary(std::string_view key) override;
 
-  void Put(std::string_view key, std::string_view value) override { Write({key, value}); }
-  void Erase(std::string_view key) override { Write({.key = key, .tombstone = true}); }
+  void SetCommitTime(CommitTime time) override;
+  CommitTime GetCommitTime() const override { return commit_time_; }
+
+  void Put(std::string_view key, std::string_view value) override {
+    Write({key, value, /*tombstone=*/false, commit_time_});
+  }
+  void Erase(std::string_view key) override { Write({key, {}, /*tombstone=*/true, commit_time_}); }
   void EraseRange(const KeyRange& range) override;
   void EraseOlderRecords(const KeyRegion& region, Timestamp time) override;
   void EraseSlots(const KeyRegion& region) override;
@@ -85,6 +90,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   Flusher flusher_;
   Compactor compactor_;
   Scrubber scrubber_;
+  CommitTime commit_time_ = 0;
   std::uint64_t flushable_bytes_ = 0;
   Timestamp first_unflushed_time_;  // When `flushable_bytes_` last rose from 0.
   std::uint64_t flushing_bytes_ = 0;

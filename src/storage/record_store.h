@@ -32,6 +32,12 @@ struct ReadOptions {
   std::uint64_t stripe_bytes = 0;
   // The recipient stores the blocks as they are, so even a small result is compressed.
   bool is_for_storage = false;
+  // The runs get their commit time columns. Scans do not need them.
+  bool includes_commit_times = false;
+  // If set, the result is at most one run, of exactly the current records with a later commit time,
+  // and without tombstones. Older partitions, tables and blocks are skipped without I/O. The byte
+  // bounds apply to the other blocks, so an empty result may cover only a part of the range.
+  std::optional<CommitTime> changed_after;
   // A read has at least one block of each run, whatever `max_bytes` is. If some hold large values,
   // this receives their raw size before they are fetched. False fails the read with kOverloaded.
   std::function<bool(std::uint64_t)> admit_large_blocks;
@@ -43,6 +49,7 @@ struct ReadResult {
   std::vector<BlockRun> runs;  // Newest first.
   // Ascending keys that cut the rest of the requested range into stripes of similar size.
   std::vector<std::string> cut_keys;
+  std::uint64_t examined_bytes = 0;  // Of the blocks that the read fetched, before any cut.
 };
 
 // The records of a range at one instant, unaffected by any later change of the store.
@@ -80,6 +87,12 @@ class RecordStore {
   // Both are idempotent, change no record and perform no I/O.
   virtual void AddBoundary(std::string_view key) = 0;
   virtual void RemoveBoundary(std::string_view key) = 0;
+
+  // Sets the commit time, at most kMaxCommitTime, of every later Put and Erase, and of the blocks
+  // of AddRuns that have no commit time column. It may go down. It is 0 after OpenStore, and must
+  // stay so until the upgrade is finalized: 0.6.0 cannot open a store that has other times.
+  virtual void SetCommitTime(CommitTime time) = 0;
+  virtual CommitTime GetCommitTime() const = 0;
 
   virtual void Put(std::string_view key, std::string_view value) = 0;
   virtual void Erase(std::string_view key) = 0;

@@ -5,9 +5,9 @@
 #include "base/checksum.h"
 #include "base/error.h"
 #include "base/planted_bug.h"
+#include "bucket/state/snapshot_chunk.h"
 #include "bucket/state/state_codec.h"
 #include "bucket/state/stored_regions.h"
-#include "format/block_header.h"
 #include "raft/generation.h"
 #include "routing/wire_conversion.h"
 
@@ -77,7 +77,9 @@ void HandoffDriver::RecordMutation(const MutationView& mutation) {
   }
   std::string& chunk = delta_chunks_.back();
   delta_bytes_ -= chunk.size();
-  AppendMutation(chunk, mutation);
+  MutationView stamped_mutation = mutation;
+  stamped_mutation.sequence = context_.state.store->GetCommitTime();
+  AppendMutation(chunk, stamped_mutation);
   delta_bytes_ += chunk.size();
 }
 
@@ -89,7 +91,8 @@ void HandoffDriver::ReadSnapshotChunk() {
   const std::shared_ptr<RangeSnapshot> snapshot = snapshot_;
   snapshot->Read(KeyRange(unsent_range_),
                  {.max_bytes = delta_bytes_ > kChunkBytes ? kChunkBytes : kSmallChunkBytes,
-                  .is_for_storage = true},
+                  .is_for_storage = true,
+                  .includes_commit_times = true},
                  guard_.Wrap([this](const Result<ReadResult>& read) {
                    read ? SendSnapshotChunk(*read) : Abort(read.error());
                  }));
@@ -99,21 +102,15 @@ void HandoffDriver::SendSnapshotChunk(const ReadResult& read) {
   wire::HandoffChunk chunk;
   wire::HandoffChunk::Snapshot& snapshot = *chunk.mutable_snapshot();
   ToWire(read.covered, *snapshot.mutable_covered());
-  std::string payload;
-  for (const BlockRun& run : read.runs) {
-    ToWire(run, *snapshot.add_runs());
-    for (const Slice& block : run.blocks) {
-      if (const Result<BlockHeader> header = VerifyBlock(block.view()); !header) {
-        context_.host.runtime.HitProbe("handoff.corrupt_block");
-        context_.state.store->ScrubRange(read.covered);
-        return Abort(header.error());
-      }
-      payload.append(block.view());
-    }
+  Result<std::string> payload = EncodeSnapshotRuns(read.runs, snapshot);
+  if (!payload) {
+    context_.host.runtime.HitProbe("handoff.corrupt_block");
+    context_.state.store->ScrubRange(read.covered);
+    return Abort(payload.error());
   }
   snapshot.set_needs_filters(delta_bytes_ > kMaxFrozenDeltaBytes && chunk_count_ > 0);
   unsent_range_.low = read.covered.high;
-  SendChunk(std::move(chunk), std::move(payload), &HandoffDriver::ReadSnapshotChunk);
+  SendChunk(std::move(chunk), std::move(*payload), &HandoffDriver::ReadSnapshotChunk);
   context_.host.runtime.HitProbe("handoff.snapshot_chunk_sent");
 }
 
@@ -262,6 +259,7 @@ void HandoffDriver::SendChunk(wire::HandoffChunk chunk, std::string payload, Ste
   }
   chunk.set_index(chunk_count_++);
   chunk.set_checksum(checksum_);
+  chunk.set_has_commit_times(true);
   context_.host.metrics.handoff_bytes.Increment(
       static_cast<double>(chunk.ByteSizeLong() + payload.size()));
   wire::BucketCommand command;

@@ -5,6 +5,7 @@
 #include "base/planted_bug.h"
 #include "bucket/state/ownership_changes.h"
 #include "bucket/state/retention_commands.h"
+#include "bucket/state/snapshot_chunk.h"
 #include "bucket/state/state_codec.h"
 #include "bucket/state/stored_regions.h"
 #include "bucket/state/version_commands.h"
@@ -66,20 +67,19 @@ Status AcceptOffer(ApplyContext& context, const wire::HandoffChunk& chunk) {
 
 Status StageSnapshot(RecordStore& store, const KeyRange& range,
                      const wire::HandoffChunk::Snapshot& snapshot, const Slice& payload) {
-  std::vector<BlockRun> runs;
-  std::size_t offset = 0;
-  for (const wire::Run& message : snapshot.runs()) {
-    runs.push_back(FromWire(message, payload, offset));
-  }
-  RP_RETURN_IF_ERROR(store.AddRuns(FromWire(snapshot.covered()).Intersect(range), runs));
+  store.SetCommitTime(0);  // Of the blocks without a commit time column.
+  RP_RETURN_IF_ERROR(store.AddRuns(FromWire(snapshot.covered()).Intersect(range),
+                                   DecodeSnapshotRuns(snapshot, payload)));
   if (snapshot.needs_filters()) store.FlushReceivedBlocks();
   return Status::Ok();
 }
 
-void StageDelta(GroupState& state, const KeyRegion& region, const Slice& payload) {
+void StageDelta(GroupState& state, const KeyRegion& region, const Slice& payload,
+                bool has_commit_times) {
   RecordStore& store = *state.store;
   format::ByteReader reader(payload.view());
   for (MutationView mutation; ReadMutation(reader, mutation);) {
+    store.SetCommitTime(has_commit_times ? std::min(mutation.sequence, kMaxCommitTime) : 0);
     if (mutation.kind == wire::Mutation::ERASE_RANGE) {
       const KeyRegion erased = mutation.GetErasedRegion().Intersect(region);
       if (!erased.empty()) EraseRecords(state, erased);
@@ -152,7 +152,7 @@ Status ApplyChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const 
     RP_RETURN_IF_ERROR(
         StageSnapshot(*state.store, handoff.region.range, chunk.snapshot(), payload));
   } else {
-    StageDelta(state, handoff.region, payload);
+    StageDelta(state, handoff.region, payload, chunk.has_commit_times());
   }
   if (!chunk.deduplication().empty()) {
     RP_RETURN_IF_ERROR(MergeDeduplication(state, handoff, chunk.deduplication()));

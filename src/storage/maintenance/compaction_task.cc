@@ -53,8 +53,11 @@ class MergeWriter {
       writer_.AddBlock(block, keys);
       return {};
     }
-    const auto decoded = DecodeBlock(block);
+    auto decoded = DecodeBlock(block);
     if (!decoded) return decoded.error();
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      decoded->entries[index].commit_time = keys[index].commit_time;
+    }
     decoded_.buffers.insert(decoded_.buffers.end(), decoded->buffers.begin(),
                             decoded->buffers.end());
     WriteEntries(decoded->entries);
@@ -70,7 +73,7 @@ class MergeWriter {
 // Appends the table that holds the merged entries of `range`, if there are any, to `tables`.
 Status CompactWindow(const CompactionTask& task, const KeyRange& range, const KeyFilter& filter,
                      SegmentWriter& writer, std::vector<WrittenTable>& tables) {
-  BlockFetch fetch(task.sources, range);
+  BlockFetch fetch(task.sources, range, /*includes_commit_times=*/true);
   RP_RETURN_IF_ERROR(fetch.Fetch(IoMode::kBlocking));
   UnfilteredRuns input = fetch.TakeRuns({});
   RP_RETURN_IF_ERROR(input.ApplyFilters(IoMode::kBlocking));

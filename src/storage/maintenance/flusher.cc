@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "format/commit_time_column.h"
 
 namespace rpstore::storage {
 namespace {
@@ -10,11 +11,15 @@ namespace {
 // Received blocks are kept as they are, so cached decoded blocks keep their indexes. They are
 // decoded only to build the filter.
 Status CopyBlocks(const TableContents& contents, SegmentWriter& writer) {
-  const auto blocks = contents.ReadBlocks({0, contents.block_count()}, IoMode::kBlocking);
-  for (const Slice& block : blocks.value()) {
-    const auto decoded = DecodeBlock(block, {.skips_values = true});
+  const BlockInterval interval{0, contents.block_count()};
+  const std::vector<Slice> blocks = contents.ReadBlocks(interval, IoMode::kBlocking).value();
+  const std::vector<Slice> columns =
+      contents.ReadCommitTimeColumns(interval, IoMode::kBlocking).value();
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    const auto decoded =
+        DecodeBlockWithTimes(blocks[index], columns[index], {.skips_values = true});
     if (!decoded) return decoded.error();
-    writer.AddBlock(block, decoded->entries);
+    writer.AddBlock(blocks[index], decoded->entries);
   }
   return {};
 }

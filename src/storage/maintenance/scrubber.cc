@@ -1,6 +1,7 @@
 #include "storage/maintenance/scrubber.h"
 
 #include "base/error.h"
+#include "format/commit_time_column.h"
 #include "runtime/disk_reserve.h"
 
 namespace rpstore::storage {
@@ -13,10 +14,13 @@ Status VerifyTable(const TableLocation& location) {
   if (!contents) return contents.error();
   const auto blocks = (*contents)->ReadBlocks({0, (*contents)->block_count()}, IoMode::kBlocking);
   if (!blocks) return blocks.error();
+  const auto columns = (*contents)->ReadCommitTimeColumns({0, blocks->size()}, IoMode::kBlocking);
+  if (!columns) return columns.error();
   for (std::size_t index = 0; index < blocks->size(); ++index) {
     const BlockInfo expected = (*contents)->GetBlock(index);
     const auto header = VerifyBlock((*blocks)[index].view());
-    if (!header || header->first_key != expected.first_key) {
+    if (!header || header->first_key != expected.first_key ||
+        !VerifyCommitTimes((*blocks)[index], (*columns)[index])) {
       return MakeStatus(StatusCode::kCorruption, "the block at offset {} of {} is damaged",
                         location.offset + expected.offset, location.file->path());
     }

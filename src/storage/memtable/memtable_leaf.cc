@@ -28,6 +28,7 @@ MemtableLeaf::MemtableLeaf(Records records) {
   reference_key_ = records[records.size() / 2]->key();
   for (const ArenaRecord* record : records) {
     raw_bytes_ += record->raw_bytes();
+    max_commit_time_ = std::max(max_commit_time_, record->commit_time());
     abbreviations_.push_back(AbbreviateKey(record->key(), reference_key_));
   }
 }
@@ -51,6 +52,7 @@ void MemtableLeaf::InsertSorted(Records records) {
     const Position position =
         ResolveTies(insertion.record->key(), insertion.abbreviation, insertion.index);
     raw_bytes_ += insertion.record->raw_bytes();
+    max_commit_time_ = std::max(max_commit_time_, insertion.record->commit_time());
     if (position.found) {
       raw_bytes_ -= std::exchange(records_[position.index], insertion.record)->raw_bytes();
     } else {

@@ -52,6 +52,8 @@ class MemtableLeaf {
   std::string_view first_key() const { return records_.front()->key(); }
   std::string_view last_key() const { return records_.back()->key(); }
   std::uint64_t raw_bytes() const { return raw_bytes_; }
+  // An upper bound, which includes overwritten records.
+  CommitTime max_commit_time() const { return max_commit_time_; }
 
   // These two are confined to the event loop.
   mutable LeafEncoding encoding;
@@ -72,6 +74,7 @@ class MemtableLeaf {
   std::vector<std::uint64_t> abbreviations_;  // Relative to `reference_key_`; nondecreasing.
   std::vector<const ArenaRecord*> records_;
   std::uint64_t raw_bytes_ = 0;
+  CommitTime max_commit_time_ = 0;
 };
 
 using PinnedLeaves = std::vector<std::shared_ptr<const MemtableLeaf>>;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/error.h"
 #include "base/prefetch.h"
 #include "format/exponential_search.h"
 #include "storage/bloom_filter.h"
@@ -49,6 +50,7 @@ std::string_view RecordArena::GetFilter() const {
 }
 
 const ArenaRecord* RecordArena::Append(const Entry& entry, std::uint64_t key_hash) {
+  RP_CHECK(entry.key.size() <= UINT16_MAX);
   unfiltered_key_hashes_.push_back(key_hash);
   constexpr std::size_t kAlignmentMask = alignof(ArenaRecord) - 1;
   const std::size_t size =
@@ -77,8 +79,12 @@ const ArenaRecord* RecordArena::Append(const Entry& entry, std::uint64_t key_has
   }
   char* const value = std::copy(entry.key.begin(), entry.key.end(), memory + sizeof(ArenaRecord));
   std::copy(entry.value.begin(), entry.value.end(), value);
-  return new (memory) ArenaRecord{static_cast<std::uint32_t>(entry.key.size()),
-                                  static_cast<std::uint32_t>(entry.value.size()), entry.tombstone};
+  return new (memory)
+      ArenaRecord{.value_bytes = static_cast<std::uint32_t>(entry.value.size()),
+                  .tombstone = entry.tombstone,
+                  .key_bytes = static_cast<std::uint16_t>(entry.key.size()),
+                  .commit_time_high = static_cast<std::uint16_t>(entry.commit_time >> 32),
+                  .commit_time_low = static_cast<std::uint32_t>(entry.commit_time)};
 }
 
 }  // namespace rpstore::storage

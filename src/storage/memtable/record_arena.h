@@ -14,13 +14,18 @@ namespace rpstore::storage {
 
 // The header of an entry in an arena. The key and the value follow it.
 struct ArenaRecord {
-  std::uint32_t key_bytes;
   std::uint32_t value_bytes : 31;
   std::uint32_t tombstone : 1;
+  std::uint16_t key_bytes;
+  std::uint16_t commit_time_high;
+  std::uint32_t commit_time_low;
 
   std::string_view key() const { return {reinterpret_cast<const char*>(this + 1), key_bytes}; }
   std::uint32_t raw_bytes() const { return key_bytes + value_bytes; }
-  Entry ToEntry() const { return {key(), {key().data() + key_bytes, value_bytes}, tombstone != 0}; }
+  CommitTime commit_time() const { return (CommitTime{commit_time_high} << 32) | commit_time_low; }
+  Entry ToEntry() const {
+    return {key(), {key().data() + key_bytes, value_bytes}, tombstone != 0, commit_time()};
+  }
   // Starts loading the header and a typical key, without reading either.
   [[gnu::always_inline]] void PrefetchKey() const {
     __builtin_prefetch(this);
@@ -60,7 +65,7 @@ class RecordArena {
   // `max_bytes` only sizes the filter, which becomes less selective beyond that.
   explicit RecordArena(std::uint64_t max_bytes) : max_bytes_(max_bytes) {}
 
-  // `key_hash` is HashFilterKey of the key.
+  // The key has less than 64 KiB, and `key_hash` is its HashFilterKey.
   const ArenaRecord* Append(const Entry& entry, std::uint64_t key_hash);
   // Returns a Bloom filter of all keys so far, valid until the next Append. It is built on
   // demand, because followers rarely look up a key. Confined to the event loop.

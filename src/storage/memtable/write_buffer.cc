@@ -168,6 +168,7 @@ void WriteBuffer::AppendRow(const ArenaRecord* record, std::uint64_t abbreviatio
   abbreviations_.push_back(abbreviation);
   hashes_.push_back(hash);
   raw_bytes_ += record->raw_bytes();
+  max_commit_time_ = std::max(max_commit_time_, record->commit_time());
 }
 
 }  // namespace rpstore::storage

@@ -33,6 +33,8 @@ class WriteBuffer {
   // Both count overwritten records too.
   std::size_t size() const { return records_.size(); }
   std::uint64_t raw_bytes() const { return raw_bytes_; }
+  // An upper bound, which TakeRange does not lower.
+  CommitTime max_commit_time() const { return max_commit_time_; }
 
  private:
   void AppendRow(const ArenaRecord* record, std::uint64_t abbreviation, std::uint32_t hash);
@@ -43,6 +45,7 @@ class WriteBuffer {
   std::vector<std::uint64_t> abbreviations_;  // Relative to `reference_key_`.
   std::vector<std::uint32_t> hashes_;
   std::uint64_t raw_bytes_ = 0;
+  CommitTime max_commit_time_ = 0;
 };
 
 }  // namespace rpstore::storage

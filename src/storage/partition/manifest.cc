@@ -15,8 +15,8 @@ using Manifest = wire::StoreManifest;
 
 // Also covers the layout of segment files and table indexes. Version 1 has no key filters.
 constexpr std::uint32_t kManifestFormatVersion = 3;
-// Compatibility with 0.6.0: a manifest has this version unless one of its files has parity.
-constexpr std::uint32_t kVersionWithoutParity = 2;
+// Compatibility with 0.6.0: a manifest has this version unless it has parity or commit times.
+constexpr std::uint32_t kRelease06FormatVersion = 2;
 
 Timestamp DecodeTime(std::int64_t time_us) { return Timestamp(Timestamp::duration(time_us)); }
 
@@ -49,7 +49,11 @@ class ManifestEncoder {
   Checkpoint Finish() {
     const bool has_parity = std::ranges::any_of(
         files_, [](const auto& file) { return file->parity_section_bytes() > 0; });
-    manifest_.set_format_version(has_parity ? kManifestFormatVersion : kVersionWithoutParity);
+    const bool has_commit_times = std::ranges::any_of(
+        manifest_.tables(),
+        [](const Manifest::Table& table) { return table.max_commit_time() > 0; });
+    manifest_.set_format_version(has_parity || has_commit_times ? kManifestFormatVersion
+                                                                : kRelease06FormatVersion);
     return MakeCheckpoint(manifest_.SerializeAsString(), std::move(files_));
   }
 
@@ -74,6 +78,7 @@ class ManifestEncoder {
       encoded.set_median_key_time_us(table.stats.median_key_time.time_since_epoch().count());
       encoded.set_max_key_time_us(table.stats.max_key_time.time_since_epoch().count());
       encoded.set_min_key_time_us(table.stats.min_key_time.time_since_epoch().count());
+      encoded.set_max_commit_time(table.stats.max_commit_time);
     }
     return position->second;
   }
@@ -111,6 +116,7 @@ Result<std::vector<std::shared_ptr<Table>>> DecodeTables(const Manifest& manifes
     if (encoded.has_min_key_time_us()) {
       table.stats.min_key_time = DecodeTime(encoded.min_key_time_us());
     }
+    table.stats.max_commit_time = encoded.max_commit_time();
     table.location = {files[encoded.segment_index()], encoded.offset(), encoded.data_bytes(),
                       encoded.index_bytes()};
   }

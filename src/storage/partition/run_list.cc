@@ -68,6 +68,9 @@ std::uint64_t Run::CountRawBytes() const {
 void RunList::AddRun(Run run) {
   if (run.tables.empty()) return;
   raw_bytes_ += run.CountRawBytes();
+  for (const TableRef& table : run.tables) {
+    max_commit_time_ = std::max(max_commit_time_, table.table->stats.max_commit_time);
+  }
   const auto position = std::partition_point(
       runs_.begin(), runs_.end(), [&](const Run& other) { return other.sequence > run.sequence; });
   if (position == runs_.end() || position->sequence != run.sequence) {

@@ -59,12 +59,15 @@ class RunList {
 
   const std::vector<Run>& runs() const { return runs_; }
   std::uint64_t raw_bytes() const { return raw_bytes_; }
+  // An upper bound, which includes tombstones and is not lowered when tables are removed.
+  CommitTime max_commit_time() const { return max_commit_time_; }
 
  private:
   void RemoveEmptyRuns();
 
   std::vector<Run> runs_;
   std::uint64_t raw_bytes_ = 0;
+  CommitTime max_commit_time_ = 0;
 };
 
 }  // namespace rpstore::storage

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "format/block_builder.h"
+#include "format/commit_time_column.h"
 
 namespace rpstore::storage {
 namespace {
@@ -14,7 +15,9 @@ constexpr std::uint64_t kMaxUsualBlockBytes = std::uint64_t{96} << 10;
 
 }  // namespace
 
-BlockFetch::BlockFetch(std::span<const ReadSource> sources, const KeyRange& range) {
+BlockFetch::BlockFetch(std::span<const ReadSource> sources, const KeyRange& range,
+                       bool includes_commit_times)
+    : includes_commit_times_(includes_commit_times) {
   for (const ReadSource& source : sources) {
     Part part{.contents = source.contents,
               .filter = source.filter,
@@ -35,6 +38,12 @@ BlockFetch::BlockFetch(std::span<const ReadSource> sources, const KeyRange& rang
 void BlockFetch::AddLeaf(const MemtableLeaf& leaf, Part& part) {
   LeafEncoding& encoding = leaf.encoding;
   const auto& newer_records = encoding.newer_records;
+  if (includes_commit_times_ && !newer_records.empty()) {
+    // The leaf no longer has the records that the newer ones replaced in its block.
+    part.run.blocks.emplace_back();
+    unencoded_bytes_ += leaf.raw_bytes();
+    return;
+  }
   encoding.resent_count += newer_records.size();
   if (encoding.resent_count > leaf.size()) encoding = {};
   part.run.blocks.push_back(encoding.block);
@@ -57,28 +66,45 @@ Status BlockFetch::Fetch(IoMode mode) {
     if (part.contents->has_leaves()) {
       EncodeLeaves(part);
     } else if (part.run.blocks.empty()) {
-      auto blocks = part.contents->ReadBlocks(part.interval, mode);
-      if (!blocks) return blocks.error();
-      part.run.blocks = std::move(*blocks);
+      RP_RETURN_IF_ERROR(ReadStoredBlocks(part, mode));
     }
   }
   return {};
 }
 
+Status BlockFetch::ReadStoredBlocks(Part& part, IoMode mode) const {
+  if (includes_commit_times_) {
+    auto columns = part.contents->ReadCommitTimeColumns(part.interval, mode);
+    if (!columns) return columns.error();
+    part.run.commit_time_columns = std::move(*columns);
+  }
+  auto blocks = part.contents->ReadBlocks(part.interval, mode);
+  if (!blocks) return blocks.error();
+  part.run.blocks = std::move(*blocks);
+  return {};
+}
+
 void BlockFetch::EncodeLeaves(Part& part) const {
   std::vector<Entry> entries;
+  std::vector<Slice>& columns = part.run.commit_time_columns;
+  if (includes_commit_times_) columns.resize(part.run.blocks.size());
   for (std::size_t index = part.interval.begin; index < part.interval.end; ++index) {
     Slice& block = part.run.blocks[index - part.interval.begin];
-    if (!block.empty()) continue;
     const MemtableLeaf& leaf = *part.contents->leaves()[index];
     entries.clear();
-    leaf.AppendEntries(leaf.FindLowerBound(part.run.clip.low),
-                       leaf.FindLowerBound(part.run.clip.high), entries);
-    if (entries.empty()) continue;
-    const bool is_whole = entries.size() == leaf.size();
-    const bool compresses = is_whole || CountRawBytes(entries) >= kMinCompressedBytes;
-    block = EncodeBlock(entries, compresses ? leaf_codec_ : BlockCodec::kNone);
-    if (is_whole && leaf_codec_ == kStoredCodec) part.encoded_leaf_indexes.push_back(index);
+    if (block.empty()) {
+      leaf.AppendEntries(leaf.FindLowerBound(part.run.clip.low),
+                         leaf.FindLowerBound(part.run.clip.high), entries);
+      if (entries.empty()) continue;
+      const bool is_whole = entries.size() == leaf.size();
+      const bool compresses = is_whole || CountRawBytes(entries) >= kMinCompressedBytes;
+      block = EncodeBlock(entries, compresses ? leaf_codec_ : BlockCodec::kNone);
+      if (is_whole && leaf_codec_ == kStoredCodec) part.encoded_leaf_indexes.push_back(index);
+    } else if (includes_commit_times_) {
+      leaf.AppendEntries(0, leaf.size(), entries);
+    }
+    if (includes_commit_times_)
+      columns[index - part.interval.begin] = EncodeCommitTimes(block, entries);
   }
   if (part.newer_records.empty()) return;
   entries.clear();
@@ -100,7 +126,7 @@ UnfilteredRuns BlockFetch::TakeRuns(const KeyFilter& filter) {
       }
       if (!part.newer_blocks.empty()) runs.push_back({run.clip, std::move(part.newer_blocks)});
       filters.resize(runs.size(), run_filter);
-      std::erase_if(run.blocks, [](const Slice& block) { return block.empty(); });
+      RemoveEmptyBlocks(run);
       if (run.blocks.empty()) continue;
     }
     // Consecutive parts form one run unless a clip bound between them hides entries.
@@ -111,6 +137,8 @@ UnfilteredRuns BlockFetch::TakeRuns(const KeyFilter& filter) {
     if (joins_previous) {
       runs.back().clip.high = std::move(run.clip.high);
       std::move(run.blocks.begin(), run.blocks.end(), std::back_inserter(runs.back().blocks));
+      std::ranges::move(run.commit_time_columns,
+                        std::back_inserter(runs.back().commit_time_columns));
     } else {
       runs.push_back(std::move(run));
     }

@@ -17,7 +17,8 @@ inline constexpr std::size_t kMinCompressedBytes = std::size_t{4} << 10;
 class BlockFetch {
  public:
   // The contents of `sources` (newest first) must be loaded.
-  BlockFetch(std::span<const ReadSource> sources, const KeyRange& range);
+  BlockFetch(std::span<const ReadSource> sources, const KeyRange& range,
+             bool includes_commit_times = false);
 
   // For blocks that are decoded at once, by the same process.
   void DisableLeafCompression() { leaf_codec_ = BlockCodec::kNone; }
@@ -48,8 +49,10 @@ class BlockFetch {
 
   void AddLeaf(const MemtableLeaf& leaf, Part& part);
   void EncodeLeaves(Part& part) const;
+  Status ReadStoredBlocks(Part& part, IoMode mode) const;
 
   std::vector<Part> parts_;
+  bool includes_commit_times_;
   BlockCodec leaf_codec_ = kStoredCodec;
   std::uint64_t raw_bytes_ = 0;
   std::uint64_t inner_raw_bytes_ = 0;

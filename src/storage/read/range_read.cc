@@ -5,7 +5,9 @@
 
 #include "base/error.h"
 #include "format/block_builder.h"
+#include "format/commit_time_column.h"
 #include "storage/bloom_filter.h"
+#include "storage/read/changed_blocks.h"
 #include "storage/read/read_plan.h"
 
 namespace rpstore::storage {
@@ -21,6 +23,9 @@ constexpr std::uint64_t kMaxCutInnerBytes = std::uint64_t{8} << 10;
 constexpr std::uint64_t kMaxCutInputBytes = std::uint64_t{512} << 10;
 // The event loop compresses a cut result of up to this raw size, also in about 0.1 ms.
 constexpr std::uint64_t kMaxCompressedCutBytes = std::uint64_t{64} << 10;
+// Up to this raw size, the event loop selects the changed records of the blocks that it has
+// fetched.
+constexpr std::uint64_t kMaxInlineChangedBytes = 2 * kMaxCompressedCutBytes;
 // A whole scan has only two edges, so it is cut only to save bytes. Up to this size, which fits
 // TCP's initial congestion window, its blocks are cheaper to send. See journal/small-replies.md.
 constexpr std::uint64_t kMaxUncutBytes = std::uint64_t{10} << 10;
@@ -69,8 +74,12 @@ bool IsOversized(const std::vector<BlockRun>& runs, const ReadOptions& options) 
 // Replaces the runs of `result` with one run of exactly the requested records. If `is_optional`,
 // it does so only for records that it can compress.
 Status CutResult(ReadResult& result, const ReadOptions& options, bool is_optional) {
-  const auto decoded = DecodeRuns(result.runs, result.covered);
+  auto decoded = DecodeRuns(result.runs, result.covered);
   if (!decoded) return decoded.error();
+  if (options.changed_after) {
+    std::erase_if(decoded->entries,
+                  [&](const Entry& entry) { return entry.commit_time <= *options.changed_after; });
+  }
   std::span<const Entry> entries = decoded->entries;
   if (is_optional && CountRawBytes(entries) > kMaxCompressedCutBytes) return {};
   if (const std::size_t count = CountRequestedEntries(entries, options); count < entries.size()) {
@@ -85,11 +94,14 @@ Status CutResult(ReadResult& result, const ReadOptions& options, bool is_optiona
   result.runs.clear();
   if (!entries.empty()) {
     const std::size_t raw_bytes = CountRawBytes(entries);
-    const bool compresses = options.is_for_storage ||
-                            (raw_bytes >= kMinCompressedBytes &&
-                             raw_bytes <= kMaxCompressedCutBytes && !IsPointRead(result.covered));
+    const bool compresses =
+        options.is_for_storage || (raw_bytes >= kMinCompressedBytes &&
+                                   (raw_bytes <= kMaxCompressedCutBytes || options.changed_after) &&
+                                   !IsPointRead(result.covered));
     const BlockCodec codec = compresses ? kStoredCodec : BlockCodec::kNone;
-    result.runs.push_back({result.covered, EncodeBlocks(entries, {.codec = codec})});
+    result.runs.push_back(options.includes_commit_times
+                              ? EncodeRunWithTimes(result.covered, entries, {.codec = codec})
+                              : BlockRun{result.covered, EncodeBlocks(entries, {.codec = codec})});
   }
   return {};
 }
@@ -100,43 +112,6 @@ void ApplyFiltersToPointRead(const KeyRange& range, std::vector<ReadSource>& sou
   std::erase_if(sources, [key_hash = HashFilterKey(range.low)](const ReadSource& source) {
     return !MatchesFilter(source.contents->index().filter(), key_hash);
   });
-}
-
-void ReadSources(StoreContext& context, std::span<const ReadSource> sources, const KeyRange& range,
-                 const KeyFilter& filter, const ReadOptions& options,
-                 Callback<Result<ReadResult>> done) {
-  ReadPlan plan = PlanRead(ListBlockExtents(sources, range), range, options);
-  BlockFetch fetch(sources, plan.covered);
-  if (fetch.large_block_bytes() > 0 && options.admit_large_blocks &&
-      !options.admit_large_blocks(fetch.large_block_bytes())) {
-    return done(MakeError(StatusCode::kOverloaded, "no memory for {} bytes of large blocks",
-                          fetch.large_block_bytes()));
-  }
-  const bool can_decode = fetch.raw_bytes() <= kMaxCutInputBytes;
-  const bool is_whole_scan = options.stripe_bytes != 0;
-  // A handoff, or a scan of many buckets, would carry the records outside the range many times.
-  const bool is_cut = can_decode && !is_whole_scan &&
-                      (fetch.inner_raw_bytes() <= kMaxCutInnerBytes ||
-                       (options.limit != 0 && options.limit <= kMaxCutRecords));
-  if (is_cut) fetch.DisableLeafCompression();
-  const bool may_cut = can_decode && is_whole_scan && plan.covered == range &&
-                       fetch.inner_raw_bytes() <= kMaxCompressedCutBytes / 2;
-  const bool is_stopped_by_limit = is_cut && options.limit != 0 && plan.covered != range;
-  FetchRuns(
-      context, std::move(fetch), filter,
-      [&context, plan = std::move(plan), options, is_cut, may_cut, is_stopped_by_limit,
-       done = std::move(done)](Result<std::vector<BlockRun>> runs) mutable {
-        if (!runs) return done(MakeError(runs.error()));
-        ReadResult result{std::move(plan.covered), std::move(*runs), std::move(plan.cut_keys)};
-        const bool must_cut = is_cut || IsOversized(result.runs, options);
-        const Status status = must_cut || (may_cut && CountBlockBytes(result.runs) > kMaxUncutBytes)
-                                  ? CutResult(result, options, /*is_optional=*/!must_cut)
-                                  : Status::Ok();
-        if (!status.ok()) return done(MakeError(context.ReportIfCorrupt(status)));
-        if (is_stopped_by_limit && result.runs.empty())
-          context.ReportErasedSpan(result.covered.low);
-        done(std::move(result));
-      });
 }
 
 // Calls step(state, mode) on the event loop and, if that is not possible without blocking, again on
@@ -153,6 +128,63 @@ void RunReadStep(StoreContext& context, State state, Step step, Done done) {
       },
       [&context, done = std::move(done)](Result<State> result) mutable {
         if (!result) context.ReportIfCorrupt(result.error());
+        done(std::move(result));
+      });
+}
+
+// Reduces `result` to the changed records, on a worker thread unless `is_small`.
+void CutChangedRecords(StoreContext& context, ReadResult result, const ReadOptions& options,
+                       bool is_small, Callback<Result<ReadResult>> done) {
+  const ReadOptions cut_options{.reverse = options.reverse,
+                                .limit = options.limit,
+                                .is_for_storage = options.is_for_storage,
+                                .includes_commit_times = options.includes_commit_times,
+                                .changed_after = options.changed_after};
+  const auto cut = [cut_options, is_small](ReadResult& state, IoMode mode) -> Status {
+    if (mode == IoMode::kCachedOnly && !is_small) return {StatusCode::kUnavailable, "not cut"};
+    return CutResult(state, cut_options, /*is_optional=*/false);
+  };
+  RunReadStep(context, std::move(result), cut, std::move(done));
+}
+
+void ReadSources(StoreContext& context, std::span<const ReadSource> sources, const KeyRange& range,
+                 const KeyFilter& filter, const ReadOptions& options,
+                 Callback<Result<ReadResult>> done) {
+  ReadPlan plan = PlanRead(ListBlockExtents(sources, range), range, options);
+  BlockFetch fetch(sources, plan.covered, options.includes_commit_times || options.changed_after);
+  if (fetch.large_block_bytes() > 0 && options.admit_large_blocks &&
+      !options.admit_large_blocks(fetch.large_block_bytes())) {
+    return done(MakeError(StatusCode::kOverloaded, "no memory for {} bytes of large blocks",
+                          fetch.large_block_bytes()));
+  }
+  const bool can_decode = fetch.raw_bytes() <= kMaxCutInputBytes;
+  const bool is_whole_scan = options.stripe_bytes != 0;
+  // A handoff, or a scan of many buckets, would carry the records outside the range many times.
+  const bool is_cut = can_decode && !is_whole_scan &&
+                      (fetch.inner_raw_bytes() <= kMaxCutInnerBytes ||
+                       (options.limit != 0 && options.limit <= kMaxCutRecords));
+  if (is_cut || options.changed_after) fetch.DisableLeafCompression();
+  const bool may_cut = can_decode && is_whole_scan && plan.covered == range &&
+                       fetch.inner_raw_bytes() <= kMaxCompressedCutBytes / 2;
+  const bool is_stopped_by_limit = is_cut && options.limit != 0 && plan.covered != range;
+  const bool is_small = fetch.raw_bytes() <= kMaxInlineChangedBytes;
+  FetchRuns(
+      context, std::move(fetch), filter,
+      [&context, plan = std::move(plan), options, is_small, is_cut, may_cut, is_stopped_by_limit,
+       done = std::move(done)](Result<std::vector<BlockRun>> runs) mutable {
+        if (!runs) return done(MakeError(runs.error()));
+        ReadResult result{std::move(plan.covered), std::move(*runs), std::move(plan.cut_keys)};
+        result.examined_bytes = CountBlockBytes(result.runs);
+        if (options.changed_after) {
+          return CutChangedRecords(context, std::move(result), options, is_small, std::move(done));
+        }
+        const bool must_cut = is_cut || IsOversized(result.runs, options);
+        const Status status = must_cut || (may_cut && CountBlockBytes(result.runs) > kMaxUncutBytes)
+                                  ? CutResult(result, options, /*is_optional=*/!must_cut)
+                                  : Status::Ok();
+        if (!status.ok()) return done(MakeError(context.ReportIfCorrupt(status)));
+        if (is_stopped_by_limit && result.runs.empty())
+          context.ReportErasedSpan(result.covered.low);
         done(std::move(result));
       });
 }
@@ -197,12 +229,19 @@ void FetchRuns(StoreContext& context, BlockFetch fetch, const KeyFilter& filter,
 void ReadTables(StoreContext& context, std::vector<const TableRef*> tables, const KeyRange& range,
                 const KeyFilter& filter, const ReadOptions& options,
                 Callback<Result<ReadResult>> done) {
+  if (options.changed_after) {
+    RemoveUnchangedTables(tables, *options.changed_after);
+    if (tables.empty()) return done(ReadResult{range});
+  }
   KeyRange lookahead = FindLookaheadRange(tables, range, options);
   std::erase_if(tables, [&](const TableRef* table) { return !table->clip.Overlaps(lookahead); });
   OpenTables(context, tables,
              [&context, lookahead = std::move(lookahead), filter, options,
               done = std::move(done)](Result<std::vector<ReadSource>> sources) mutable {
                if (!sources) return done(MakeError(sources.error()));
+               if (options.changed_after) {
+                 *sources = SelectChangedBlocks(*sources, lookahead, *options.changed_after);
+               }
                ApplyFiltersToPointRead(lookahead, *sources);
                ReadSources(context, *sources, lookahead, filter, options, std::move(done));
              });

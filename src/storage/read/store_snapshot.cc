@@ -35,7 +35,7 @@ void StoreSnapshot::Read(const KeyRange& range, const ReadOptions& options,
   if (context == nullptr) return;
   KeyRange selected_range = range;
   std::vector<const TableRef*> tables =
-      SelectTables(selected_range, options.reverse, kMaxTablesPerRead);
+      SelectTables(selected_range, options.reverse, kMaxTablesPerRead, options.changed_after);
   ReadTables(*context, std::move(tables), selected_range, filter_, options, std::move(done));
 }
 
@@ -58,8 +58,9 @@ void StoreSnapshot::EstimateOlderRecords(Timestamp time, TimePoint deadline,
   storage::EstimateOlderRecords(*context, select_tables, filter_, time, deadline, std::move(done));
 }
 
-std::vector<const TableRef*> StoreSnapshot::SelectTables(KeyRange& range, bool reverse,
-                                                         std::size_t max_count) const {
+std::vector<const TableRef*> StoreSnapshot::SelectTables(
+    KeyRange& range, bool reverse, std::size_t max_count,
+    std::optional<CommitTime> changed_after) const {
   const auto begin = std::partition_point(
       partitions_.begin(), partitions_.end(),
       [&](const PinnedPartition& partition) { return partition.range.high <= range.low; });
@@ -69,6 +70,7 @@ std::vector<const TableRef*> StoreSnapshot::SelectTables(KeyRange& range, bool r
   std::vector<const TableRef*> tables;
   for (std::ptrdiff_t index = 0; index < end - begin; ++index) {
     const PinnedPartition& partition = reverse ? end[-1 - index] : begin[index];
+    if (changed_after && partition.GetMaxCommitTime() <= *changed_after) continue;
     if (tables.size() >= max_count) {
       range = reverse ? KeyRange{partition.range.high, range.high}
                       : KeyRange{range.low, partition.range.low};

@@ -28,6 +28,11 @@ class StoreSnapshot final : public RangeSnapshot {
 
  private:
   struct PinnedPartition {
+    CommitTime GetMaxCommitTime() const {
+      return std::max(runs->max_commit_time(),
+                      memtable ? memtable->table->stats.max_commit_time : 0);
+    }
+
     KeyRange range;  // Clipped to the pinned range.
     std::optional<TableRef> memtable;
     std::shared_ptr<const RunList> runs;
@@ -35,8 +40,9 @@ class StoreSnapshot final : public RangeSnapshot {
 
   // Returns the tables that overlap `range`, newest first within each partition. Once it has
   // `max_count` tables it stops at a partition boundary, and shortens `range` to that boundary.
-  std::vector<const TableRef*> SelectTables(KeyRange& range, bool reverse,
-                                            std::size_t max_count) const;
+  // It skips the partitions that have not changed after `changed_after`, if that is set.
+  std::vector<const TableRef*> SelectTables(KeyRange& range, bool reverse, std::size_t max_count,
+                                            std::optional<CommitTime> changed_after = {}) const;
 
   const std::weak_ptr<StoreContext> context_;
   KeyFilter filter_;

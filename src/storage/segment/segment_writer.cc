@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "format/block_builder.h"
+#include "format/commit_time_column.h"
 #include "storage/bloom_filter.h"
 #include "storage/segment/segment_parity.h"
 #include "storage/table/key_filter.h"
@@ -69,18 +70,22 @@ void SegmentWriter::EncodeEntries(bool keeps_last_block) {
 
 void SegmentWriter::AppendBlock(const Slice& block, std::span<const Entry> entries) {
   const BlockHeader header = ParseBlockHeader(block.view()).value();
-  table_.index.AddBlock(header, block.size());
-  table_.stats.AddBlock(header);
   table_.data_bytes += block.size();
   partition_bytes_ += block.size();
   buffer_.append(block.view());
+  CommitTime max_commit_time = 0;
   for (const Entry& entry : entries) {
+    max_commit_time = std::max(max_commit_time, CommitTime{entry.commit_time});
     const Timestamp key_time = GetKeyTime(entry.key);
     table_.stats.max_key_time = std::max(table_.stats.max_key_time, key_time);
     table_.stats.min_key_time = std::min(table_.stats.min_key_time, key_time);
     if (key_hashes_.size() % kKeyTimeSamplePeriod == 0) key_times_.push_back(key_time);
     key_hashes_.push_back(HashFilterKey(entry.key));
   }
+  const Slice column = EncodeCommitTimes(block, entries);
+  table_.commit_time_columns.append(column.view());
+  table_.index.AddBlock(header, block.size(), column.size(), max_commit_time);
+  table_.stats.AddBlock(header, max_commit_time);
   raw_bytes_since_yield_ += header.raw_bytes;
   if (raw_bytes_since_yield_ >= kRawBytesPerYield && !*options_.urgent) {
     raw_bytes_since_yield_ = 0;
@@ -95,6 +100,8 @@ Result<WrittenTable> SegmentWriter::FinishTable() {
   }
   EncodeEntries(/*keeps_last_block=*/false);
   PendingTable table = std::exchange(table_, {});
+  buffer_.append(table.commit_time_columns);
+  table.data_bytes += table.commit_time_columns.size();
   table.stats.median_key_time = ComputeMedian(std::exchange(key_times_, {}));
   const SegmentFile& segment = *segments_.back();
   TableLocation location{.file = segments_.back(),

@@ -32,7 +32,8 @@ class SegmentWriter {
   explicit SegmentWriter(Options options) : options_(std::move(options)) {}
 
   // Both extend the current table, whose keys must ascend. The bytes of `entry` must stay valid
-  // until FinishTable. `block` is the encoding of `entries`, whose values are not needed.
+  // until FinishTable. `block` is the encoding of `entries`, whose commit times are needed but not
+  // their values.
   void AddEntry(const Entry& entry);
   void AddBlock(const Slice& block, std::span<const Entry> entries);
   // Returns false if `block`, or the one that the preceding entries would form, is too small.
@@ -57,6 +58,7 @@ class SegmentWriter {
     TableIndexBuilder index;
     TableStats stats{.max_key_time = Timestamp::min(), .min_key_time = Timestamp::max()};
     std::uint32_t data_bytes = 0;
+    std::string commit_time_columns;
   };
 
   void EncodeEntries(bool keeps_last_block);

@@ -3,12 +3,28 @@
 #include <algorithm>
 
 #include "format/block_builder.h"
+#include "format/commit_time_column.h"
 #include "storage/table/table_contents.h"
 
 namespace rpstore::storage {
 namespace {
 
 constexpr std::size_t kMaxInlineFilteredBlocks = 8;
+
+// Leaves an empty slice if no entry of the block matches `filter`.
+Status FilterBlock(BlockRun& run, std::size_t index, const KeyFilter& filter) {
+  Slice& block = run.blocks[index];
+  auto decoded = DecodeBlockWithTimes(block, run.GetCommitTimeColumn(index));
+  if (!decoded) return decoded.error();
+  std::vector<Entry>& entries = decoded->entries;
+  const auto is_hidden = [&filter](const Entry& entry) { return !filter.Matches(entry.key); };
+  if (std::erase_if(entries, is_hidden) == 0) return {};
+  block = entries.empty() ? Slice() : EncodeBlock(entries, kStoredCodec);
+  if (!run.commit_time_columns.empty()) {
+    run.commit_time_columns[index] = EncodeCommitTimes(block, entries);
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -48,14 +64,14 @@ KeyFilter KeyFilter::Intersect(const KeyFilter& other) const {
 }
 
 Status UnfilteredRuns::ApplyFilters(IoMode mode) {
-  std::vector<std::pair<Slice*, KeyFilter>> candidates;
+  std::vector<std::pair<std::size_t, std::size_t>> candidates;  // Indexes of a run and its block.
   for (std::size_t index = 0; index < runs.size(); ++index) {
     if (filters[index].MatchesAll()) continue;
-    for (Slice& block : runs[index].blocks) {
-      const auto header = ParseBlockHeader(block.view());
+    for (std::size_t block_index = 0; block_index < runs[index].blocks.size(); ++block_index) {
+      const auto header = ParseBlockHeader(runs[index].blocks[block_index].view());
       if (!header) return header.error();
       if (filters[index].MayHideKeys(header->first_key, header->last_key)) {
-        candidates.emplace_back(&block, filters[index]);
+        candidates.emplace_back(index, block_index);
       }
     }
   }
@@ -63,18 +79,12 @@ Status UnfilteredRuns::ApplyFilters(IoMode mode) {
   if (mode == IoMode::kCachedOnly && candidates.size() > kMaxInlineFilteredBlocks) {
     return {StatusCode::kUnavailable, "not filtered"};
   }
-  for (const auto& [block, filter] : candidates) {
-    auto decoded = DecodeBlock(*block);
-    if (!decoded) return decoded.error();
-    std::vector<Entry>& entries = decoded->entries;
-    const auto is_hidden = [&filter = filter](const Entry& entry) {
-      return !filter.Matches(entry.key);
-    };
-    if (std::erase_if(entries, is_hidden) == 0) continue;
-    *block = entries.empty() ? Slice() : EncodeBlock(entries, kStoredCodec);
+  Status status;
+  for (const auto& [index, block_index] : candidates) {
+    if (status.ok()) status = FilterBlock(runs[index], block_index, filters[index]);
   }
-  for (BlockRun& run : runs) std::erase_if(run.blocks, std::mem_fn(&Slice::empty));
-  return {};
+  for (BlockRun& run : runs) RemoveEmptyBlocks(run);
+  return status;
 }
 
 }  // namespace rpstore::storage

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "format/commit_time_column.h"
 
 namespace rpstore::storage {
 namespace {
@@ -12,23 +13,29 @@ constexpr std::size_t kMinSharedBlockBytes = std::size_t{4} << 10;
 
 // Collects verified blocks into one in-memory table.
 struct BlockTableBuilder {
-  void AddBlock(const Slice& block, const BlockHeader& header) {
-    index.AddBlock(header, block.size());
-    stats.AddBlock(header);
+  Status AddBlock(const Slice& block, const BlockHeader& header, const Slice& commit_time_column) {
+    const Result<CommitTime> max_commit_time = VerifyCommitTimes(block, commit_time_column);
+    if (!max_commit_time) return max_commit_time.error();
+    index.AddBlock(header, block.size(), commit_time_column.size(), *max_commit_time);
+    stats.AddBlock(header, *max_commit_time);
+    commit_time_columns.emplace_back(std::string(commit_time_column.view()));
     blocks.push_back(block.size() < kMinSharedBlockBytes ? Slice(std::string(block.view()))
                                                          : block);
+    return {};
   }
   TableRef Finish() && {
     auto table = std::make_shared<Table>();
     table->stats = stats;
-    table->contents = std::make_shared<const TableContents>(
-        TableIndex::Parse(index.Serialize("", 0), 0).value(), std::move(blocks));
+    table->contents =
+        std::make_shared<const TableContents>(TableIndex::Parse(index.Serialize("", 0), 0).value(),
+                                              std::move(blocks), std::move(commit_time_columns));
     return TableRef::ForWholeTable(std::move(table));
   }
 
   TableIndexBuilder index;
   TableStats stats;
   std::vector<Slice> blocks;
+  std::vector<Slice> commit_time_columns;
 };
 
 }  // namespace
@@ -64,17 +71,21 @@ std::uint64_t TableRef::ScaleToClip(std::uint64_t table_quantity) const {
 
 TableRef CreateLeafTable(MemtableContents contents, std::shared_ptr<const RecordArena> arena) {
   auto table = std::make_shared<Table>();
-  table->stats = {.entry_count = contents.buffer.size(), .raw_bytes = contents.buffer.raw_bytes()};
+  table->stats = {.entry_count = contents.buffer.size(),
+                  .raw_bytes = contents.buffer.raw_bytes(),
+                  .max_commit_time = contents.buffer.max_commit_time()};
   for (const auto& leaf : contents.leaves) {
     table->stats.entry_count += leaf->size();
     table->stats.raw_bytes += leaf->raw_bytes();
+    table->stats.max_commit_time = std::max(table->stats.max_commit_time, leaf->max_commit_time());
   }
   table->contents =
       std::make_shared<const TableContents>(PinnedMemtable(std::move(contents), std::move(arena)));
   return TableRef::ForWholeTable(std::move(table));
 }
 
-Result<std::vector<TableRef>> CreateBlockTables(const BlockRun& run, const KeyRange& range) {
+Result<std::vector<TableRef>> CreateBlockTables(const BlockRun& run, const KeyRange& range,
+                                                CommitTime default_commit_time) {
   const KeyRange clip = run.clip.Intersect(range);
   std::vector<TableRef> tables;
   BlockTableBuilder builder;
@@ -85,7 +96,8 @@ Result<std::vector<TableRef>> CreateBlockTables(const BlockRun& run, const KeyRa
     }
   };
   std::optional<std::string_view> previous_key;
-  for (const Slice& block : run.blocks) {
+  for (std::size_t index = 0; index < run.blocks.size(); ++index) {
+    const Slice& block = run.blocks[index];
     const auto header = VerifyBlock(block.view());
     if (!header) return MakeError(header.error());
     if (previous_key && header->first_key <= *previous_key) {
@@ -94,7 +106,11 @@ Result<std::vector<TableRef>> CreateBlockTables(const BlockRun& run, const KeyRa
     }
     previous_key = header->last_key;
     if (header->last_key < clip.low || header->first_key >= clip.high) continue;
-    builder.AddBlock(block, *header);
+    Slice column = run.GetCommitTimeColumn(index);
+    if (column.empty()) column = EncodeConstantCommitTimes(block, default_commit_time);
+    if (Status status = builder.AddBlock(block, *header, column); !status.ok()) {
+      return MakeError(std::move(status));
+    }
     if (builder.stats.raw_bytes >= kTableRawBytes) finish_table();
   }
   finish_table();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -19,8 +20,10 @@ struct TableStats {
   Timestamp median_key_time = Timestamp::max();
   Timestamp max_key_time = Timestamp::max();
   Timestamp min_key_time = Timestamp::min();  // Not known for a table of format version 1.
+  CommitTime max_commit_time = 0;             // An upper bound, which includes tombstones.
 
-  void AddBlock(const BlockHeader& header) {
+  void AddBlock(const BlockHeader& header, CommitTime block_max_commit_time) {
+    max_commit_time = std::max(max_commit_time, block_max_commit_time);
     entry_count += header.entry_count;
     tombstone_count += header.tombstone_count;
     raw_bytes += header.raw_bytes;
@@ -81,7 +84,8 @@ struct TableRef {
 TableRef CreateLeafTable(MemtableContents contents, std::shared_ptr<const RecordArena> arena);
 
 // Verifies the blocks of `run` and returns in-memory tables of those that overlap its clip and
-// `range`, in ascending order.
-Result<std::vector<TableRef>> CreateBlockTables(const BlockRun& run, const KeyRange& range);
+// `range`, in ascending order. A block without a commit time column gets `default_commit_time`.
+Result<std::vector<TableRef>> CreateBlockTables(const BlockRun& run, const KeyRange& range,
+                                                CommitTime default_commit_time);
 
 }  // namespace rpstore::storage

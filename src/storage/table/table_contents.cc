@@ -96,6 +96,27 @@ Result<std::vector<Slice>> TableContents::ReadBlocks(BlockInterval interval, IoM
   return blocks;
 }
 
+Result<std::vector<Slice>> TableContents::ReadCommitTimeColumns(BlockInterval interval,
+                                                                IoMode mode) const {
+  if (location_.file == nullptr) {
+    return std::vector<Slice>(commit_time_columns_.begin() + interval.begin,
+                              commit_time_columns_.begin() + interval.end);
+  }
+  std::vector<Slice> columns(interval.end - interval.begin);
+  const std::uint32_t start = index_.GetBlockTimes(interval.begin).column_offset;
+  const BlockTimes last = index_.GetBlockTimes(interval.end - 1);
+  const std::uint32_t size_bytes = last.column_offset + last.column_bytes - start;
+  if (size_bytes == 0) return columns;
+  const auto bytes = location_.file->Read(
+      location_.offset + CountEncodedBytes({0, block_count()}) + start, size_bytes, mode);
+  if (!bytes) return MakeError(bytes.error());
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    const BlockTimes times = index_.GetBlockTimes(interval.begin + index);
+    columns[index] = bytes->GetSubslice(times.column_offset - start, times.column_bytes);
+  }
+  return columns;
+}
+
 void TableContents::StartReadingBlocks(BlockInterval interval) const {
   if (location_.file == nullptr) return;
   location_.file->StartReading(location_.offset + index_.GetBlock(interval.begin).offset,

@@ -17,7 +17,8 @@ inline constexpr std::uint64_t kTableRawBytes = std::uint64_t{4} << 20;
 // Converts between raw and encoded sizes where only one is known. It affects no result.
 inline constexpr std::uint64_t kTypicalCompressionRatio = 4;
 
-// A table in a segment file: `data_bytes` of blocks, followed by `index_bytes` of index.
+// A table in a segment file: `data_bytes` of blocks and then of their commit time columns, followed
+// by `index_bytes` of index.
 struct TableLocation {
   std::shared_ptr<const SegmentFile> file;
   std::uint64_t offset = 0;
@@ -42,8 +43,10 @@ class TableContents {
  public:
   explicit TableContents(PinnedMemtable memtable)
       : memtable_(std::make_unique<PinnedMemtable>(std::move(memtable))) {}
-  TableContents(TableIndex index, std::vector<Slice> blocks)
-      : index_(std::move(index)), blocks_(std::move(blocks)) {}
+  TableContents(TableIndex index, std::vector<Slice> blocks, std::vector<Slice> commit_time_columns)
+      : index_(std::move(index)),
+        blocks_(std::move(blocks)),
+        commit_time_columns_(std::move(commit_time_columns)) {}
   TableContents(TableIndex index, TableLocation location)
       : index_(std::move(index)), location_(std::move(location)) {}
 
@@ -54,6 +57,10 @@ class TableContents {
   std::size_t block_count() const { return has_leaves() ? leaves().size() : index_.block_count(); }
   // For a leaf, `encoded_bytes` is an estimate.
   BlockInfo GetBlock(std::size_t index) const;
+  // Returns an upper bound of the commit times in a block, tombstones included.
+  CommitTime GetMaxCommitTime(std::size_t index) const {
+    return has_leaves() ? leaves()[index]->max_commit_time() : index_.GetBlockTimes(index).max_time;
+  }
   // Returns the first block whose last key is at least `key`, or block_count().
   std::size_t FindBlock(std::string_view key) const;
   BlockInterval FindOverlappingBlocks(const KeyRange& range) const;
@@ -65,6 +72,8 @@ class TableContents {
   std::uint64_t EstimateRawBytes(const KeyRange& range) const;
   // Returns the blocks without verifying them. Requires !has_leaves() and a non-empty `interval`.
   Result<std::vector<Slice>> ReadBlocks(BlockInterval interval, IoMode mode) const;
+  // Likewise returns one commit time column for each block.
+  Result<std::vector<Slice>> ReadCommitTimeColumns(BlockInterval interval, IoMode mode) const;
   // Lets the disk work on a later ReadBlocks, if the table is in a file. It may block.
   void StartReadingBlocks(BlockInterval interval) const;
 
@@ -85,6 +94,7 @@ class TableContents {
   std::unique_ptr<const PinnedMemtable> memtable_;
   TableIndex index_;
   std::vector<Slice> blocks_;
+  std::vector<Slice> commit_time_columns_;
   TableLocation location_;
 };
 

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/commit_time.h"
 #include "base/key_range.h"
 #include "base/slice.h"
 #include "format/block_header.h"
@@ -22,6 +23,13 @@ struct BlockInfo {
   std::uint32_t raw_bytes = 0;
   std::uint32_t offset = 0;  // From the start of the table.
   std::uint32_t encoded_bytes = 0;
+};
+
+// The commit times of one block.
+struct BlockTimes {
+  CommitTime max_time = 0;          // Includes tombstones.
+  std::uint32_t column_offset = 0;  // From the end of the table's last block.
+  std::uint32_t column_bytes = 0;
 };
 
 // The fixed-width description of one block. Each offset is where the next block's field starts.
@@ -42,6 +50,9 @@ class TableIndex {
 
   std::size_t block_count() const { return rows_.size() / sizeof(TableIndexRow); }
   BlockInfo GetBlock(std::size_t index) const;
+  // False if every commit time of the table is 0.
+  bool has_commit_times() const { return !time_rows_.empty(); }
+  BlockTimes GetBlockTimes(std::size_t index) const;
   std::string_view filter() const { return filter_; }
   std::size_t size_bytes() const { return bytes_.size(); }
 
@@ -51,17 +62,22 @@ class TableIndex {
   std::string_view filter_;
   std::string_view rows_;
   std::string_view keys_;
+  std::string_view time_rows_;
   Slice bytes_;
 };
 
 class TableIndexBuilder {
  public:
-  void AddBlock(const BlockHeader& header, std::size_t encoded_bytes);
+  // `column_bytes` is the size of the block's commit time column.
+  void AddBlock(const BlockHeader& header, std::size_t encoded_bytes, std::size_t column_bytes = 0,
+                CommitTime max_commit_time = 0);
   Slice Serialize(std::string_view filter, std::uint64_t checksum_seed) const;
 
  private:
   std::vector<TableIndexRow> rows_;
   std::string keys_;
+  std::string time_rows_;
+  std::uint32_t column_bytes_ = 0;
 };
 
 }  // namespace rpstore::storage

@@ -94,7 +94,8 @@ TEST(StoreFaultTest, SnapshotFilePassesVerificationUntilABitFlips) {
   const std::string path = machine.disk().ListFiles(".seg").at(0);
   FileSystem& file_system = machine.runtime().file_system();
   EXPECT_TRUE(storage::VerifySegmentFile(file_system, path).ok());
-  machine.disk().FlipBit(path, harness.store().GetDiskBytes() / 2);
+  SimulatedDisk& disk = machine.disk();
+  disk.FlipBit(path, disk.OpenFile(path, OpenMode::kReadOnly).value()->size() / 2);
   EXPECT_EQ(storage::VerifySegmentFile(file_system, path).code(), StatusCode::kCorruption);
 }
 

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+namespace rpstore {
+
+// When a record was written, in milliseconds of its group's logged clock. It is 0 for a record that
+// was written before the group logged the upgrade to 0.7.0.
+using CommitTime = std::uint64_t;
+
+inline constexpr int kCommitTimeBits = 48;
+inline constexpr CommitTime kMaxCommitTime = (CommitTime{1} << kCommitTimeBits) - 1;
+
+}  // namespace rpstore

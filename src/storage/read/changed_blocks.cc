@@ -1,0 +1,61 @@
+#include "storage/read/changed_blocks.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace rpstore::storage {
+namespace {
+
+bool OverlapsAny(const KeyRange& clip, std::span<const KeyRange* const> others) {
+  return std::ranges::any_of(others, [&](const KeyRange* other) { return other->Overlaps(clip); });
+}
+
+// Returns a part of `source` for each sequence of consecutive changed blocks in `range`.
+std::vector<ReadSource> ListChangedParts(const ReadSource& source, const KeyRange& range,
+                                         CommitTime changed_after) {
+  std::vector<ReadSource> parts;
+  const TableContents& contents = *source.contents;
+  const BlockInterval interval = contents.FindOverlappingBlocks(source.clip.Intersect(range));
+  for (std::size_t begin = interval.begin, end = 0; begin < interval.end; begin = end + 1) {
+    end = begin;
+    while (end < interval.end && contents.GetMaxCommitTime(end) > changed_after) ++end;
+    if (end == begin) continue;
+    parts.emplace_back(source).clip =
+        source.clip.Intersect({std::string(contents.GetBlock(begin).first_key),
+                               KeyRange::ForKey(contents.GetBlock(end - 1).last_key).high});
+  }
+  return parts;
+}
+
+}  // namespace
+
+void RemoveUnchangedTables(std::vector<const TableRef*>& tables, CommitTime changed_after) {
+  std::vector<const KeyRange*> changed_clips;  // Of older tables, and of other partitions.
+  for (auto table = tables.rbegin(); table != tables.rend(); ++table) {
+    if ((*table)->table->stats.max_commit_time > changed_after) {
+      changed_clips.push_back(&(*table)->clip);
+    } else if (!OverlapsAny((*table)->clip, changed_clips)) {
+      *table = nullptr;
+    }
+  }
+  std::erase(tables, nullptr);
+}
+
+std::vector<ReadSource> SelectChangedBlocks(std::span<const ReadSource> sources,
+                                            const KeyRange& range, CommitTime changed_after) {
+  std::vector<ReadSource> selected;  // In reverse order.
+  std::vector<const KeyRange*> changed_clips;
+  for (auto source = sources.rbegin(); source != sources.rend(); ++source) {
+    std::vector<ReadSource> parts = ListChangedParts(*source, range, changed_after);
+    if (OverlapsAny(source->clip, changed_clips)) {
+      selected.push_back(*source);
+    } else {
+      std::move(parts.rbegin(), parts.rend(), std::back_inserter(selected));
+    }
+    if (!parts.empty()) changed_clips.push_back(&source->clip);
+  }
+  std::reverse(selected.begin(), selected.end());
+  return selected;
+}
+
+}  // namespace rpstore::storage
