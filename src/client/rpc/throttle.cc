@@ -66,6 +66,7 @@ void Throttle::CompleteRequest(const Peer& node, GroupId group, const Result<Inc
     status = answer.error();
   } else if (answer->ParseBody(reply)) {
     AddCredit(node.id, group, reply.credit_bytes(), std::chrono::milliseconds(reply.lifetime_ms()));
+    accepts_blocks_ |= reply.accepts_blocks();
     clocks_.RecordSample(group, ClockSample::FromReply(reply, runtime_.Now()));
   } else {
     status = MakeStatus(StatusCode::kUnavailable, "malformed reply from {}", node.address);

@@ -23,6 +23,8 @@ class Throttle {
       : runtime_(runtime), transport_(transport), client_id_(client_id), clocks_(clocks) {}
 
   std::size_t GetCreditBytes(NodeId node, GroupId group) const;
+  // Returns whether a credit's reply has stated that the cluster accepts block mutations.
+  bool accepts_blocks() const { return accepts_blocks_; }
   void AddCredit(NodeId node, GroupId group, std::size_t size_bytes, Duration lifetime);
   void SpendCredit(NodeId node, GroupId group, std::size_t size_bytes);
   // All callers share one request per node and group, so the credit may be spent again when `done`
@@ -50,6 +52,7 @@ class Throttle {
   LeaderClocks& clocks_;
   std::map<std::pair<NodeId, GroupId>, Credit> credits_;
   std::map<std::pair<NodeId, GroupId>, CreditRequest> requests_;
+  bool accepts_blocks_ = false;
   CallbackGuard guard_;
 };
 

@@ -119,15 +119,8 @@ bool GroupWriter::SendNextRequest(TimePoint now) {
   const Peer* creditor = is_bulk ? caller_.FindReachableLeader() : nullptr;
   std::size_t max_bytes = kMaxUncreditedPayloadBytes;
   if (creditor != nullptr) {
-    const std::size_t credit_bytes = shared_.throttle.GetCreditBytes(creditor->id, group_);
-    const std::size_t min_bytes =
-        std::max(max_bytes, first.batch->GetWireBytes(first.indexes.front())) +
-        kRequestOverheadBytes;
-    if (credit_bytes < min_bytes) {
-      RequestCredit(*creditor, min_bytes, now);
-      return false;
-    }
-    max_bytes = std::min(kMaxPayloadBytes, credit_bytes - kRequestOverheadBytes);
+    max_bytes = GetCreditedBytes(*creditor, now);
+    if (max_bytes == 0) return false;
     unserved_since_ = TimePoint::max();
   } else if (now < requests_.paced_until() || !ObtainSlot()) {
     return false;
@@ -178,13 +171,37 @@ bool GroupWriter::ObtainSlot() {
   return false;
 }
 
-void GroupWriter::RequestCredit(const Peer& leader, std::size_t min_bytes, TimePoint now) {
+std::size_t GroupWriter::GetCreditedBytes(const Peer& leader, TimePoint now) {
+  const WritePart& first = queue_.front();
+  const BlockEncoder& blocks = shared_.blocks;
+  const bool sends_blocks = blocks.IsActive(group_, now) && BlockEncoder::CanEncode(first);
+  std::size_t min_bytes =
+      std::max(kMaxUncreditedPayloadBytes, first.batch->GetWireBytes(first.indexes.front()));
+  std::size_t payload_bytes = std::min(queue_.wire_bytes(), kMaxPayloadBytes);
+  if (sends_blocks) {
+    payload_bytes = blocks.EstimateEncodedBytes(payload_bytes);
+    min_bytes = std::max(min_bytes, std::min(payload_bytes, BlockEncoder::kMinPartBytes));
+  }
+  const std::size_t credit_bytes = shared_.throttle.GetCreditBytes(leader.id, group_);
+  if (credit_bytes < min_bytes + kRequestOverheadBytes) {
+    RequestCredit(leader, min_bytes + kRequestOverheadBytes, payload_bytes, now);
+    return 0;
+  }
+  if (!sends_blocks) return std::min(kMaxPayloadBytes, credit_bytes - kRequestOverheadBytes);
+  const std::size_t max_bytes =
+      std::min(kMaxPayloadBytes, blocks.EstimateWireBytes(credit_bytes - kRequestOverheadBytes));
+  // No part is cut into a piece that has too few records for a block.
+  const std::size_t first_bytes = first.CountWireBytes();
+  return first_bytes < max_bytes + 2 * BlockEncoder::kMinPartBytes ? first_bytes : max_bytes;
+}
+
+void GroupWriter::RequestCredit(const Peer& leader, std::size_t min_bytes,
+                                std::size_t payload_bytes, TimePoint now) {
   if (credit_attempt_ && credit_attempt_->leader == leader.id) return;
   context_.runtime.HitProbe("client.credit_requested");
   credit_attempt_ = caller_.PlanAttempt(/*is_direct=*/true, now);
   ++pending_callback_count_;
   unserved_since_ = std::min(unserved_since_, queue_.front().batch->deadline - context_.timeout);
-  const std::size_t payload_bytes = std::min(queue_.wire_bytes(), kMaxPayloadBytes);
   shared_.throttle.RequestCredit(
       leader, group_,
       {min_bytes, std::max(min_bytes, payload_bytes + kRequestOverheadBytes), unserved_since_},

@@ -41,7 +41,11 @@ class GroupWriter {
   PendingRequests::Parts TakeParts(std::size_t max_bytes, OwnerHint& owner);
   // Returns whether `slot_` is set, and otherwise waits for one.
   bool ObtainSlot();
-  void RequestCredit(const Peer& leader, std::size_t min_bytes, TimePoint now);
+  // Returns how many bytes of the queue the next request may take with the credit of `leader`. If
+  // the credit is too small, requests more and returns 0.
+  std::size_t GetCreditedBytes(const Peer& leader, TimePoint now);
+  void RequestCredit(const Peer& leader, std::size_t min_bytes, std::size_t payload_bytes,
+                     TimePoint now);
   // Fails the queued parts whose deadline is `limit` or earlier, and returns whether there were
   // any.
   bool RefuseParts(TimePoint limit, TimePoint now);

@@ -79,8 +79,10 @@ void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, RequestSl
     if (route != nullptr) message.set_members_digest(ComputeMembersDigest(*route));
   }
   SetWriteDeadline(request->parts, shared_.clocks.GetSample(owner.group), now, message);
-  shared_.builder.MoveMutations(request->parts, message);
-  request->mutation_count = message.mutations_size();
+  const bool sends_blocks = is_credited && shared_.blocks.IsActive(owner.group, now);
+  request->mutation_count = shared_.builder.MoveMutations(
+      request->parts, sends_blocks ? &shared_.blocks : nullptr, message);
+  request->wire_mutation_count = message.mutations_size();
   if (is_credited) {
     // A node with room renews the credit in its reply.
     message.set_requested_credit_bytes(message.ByteSizeLong() + kRequestOverheadBytes);
@@ -251,6 +253,11 @@ void PendingRequests::ParseAnswer(const Request& request, const Result<Incoming>
   const Peer& target = request.attempt.target;
   const GroupId group = request.owner.group;
   Status status = context_.ReceiveReply(target, answer, reply);
+  if (reply.codes_size() == request.wire_mutation_count && reply.codes_size() > 0) {
+    const std::uint32_t code = reply.codes(0);
+    reply.mutable_codes()->Resize(request.mutation_count, code);
+  }
+  if (reply.has_only_unpacked_blocks()) shared_.blocks.PauseGroup(group, context_.runtime.Now());
   if (status.ok() && reply.codes_size() != request.mutation_count) {
     status = MakeStatus(StatusCode::kOutcomeUnknown, "{} sent {} codes for {} mutations",
                         target.address, reply.codes_size(), request.mutation_count);

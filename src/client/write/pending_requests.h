@@ -49,6 +49,7 @@ class PendingRequests {
     RequestSlots::Slot slot;
     TimePoint transfer_check_time;  // TimePoint::max() once its connection was seen idle.
     int mutation_count = 0;
+    int wire_mutation_count = 0;             // Lower if the request has blocks.
     std::size_t expired_mutation_count = 0;  // They precede those of `parts` in the request.
     std::string expired_key;
     bool is_abandoned = false;

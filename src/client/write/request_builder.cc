@@ -1,5 +1,7 @@
 #include "client/write/request_builder.h"
 
+#include "protocol/block_mutations.h"
+
 namespace rpstore::client {
 namespace {
 
@@ -23,11 +25,15 @@ bool RequestBuilder::CanCombine(const WritePart& part) const {
               kMaxCombinedAgeMicroseconds);
 }
 
-void RequestBuilder::MoveMutations(std::span<WritePart> parts, wire::WriteRequest& request) {
+int RequestBuilder::MoveMutations(std::span<WritePart> parts, BlockEncoder* encoder,
+                                  wire::WriteRequest& request) {
   const std::uint64_t now_us = GetClusterTimeMicroseconds();
   std::uint64_t oldest_time_us = UINT64_MAX;
   std::uint64_t newest_time_us = 0;
-  for (auto& [batch, indexes, history] : parts) {
+  std::size_t record_count = 0;
+  for (WritePart& part : parts) {
+    auto& [batch, indexes, history] = part;
+    record_count += indexes.size();
     if (!history.unanswered) {
       history.first_send_time_us = now_us;
       history.lease = sequences_.LeaseSequences(indexes.size());
@@ -36,6 +42,11 @@ void RequestBuilder::MoveMutations(std::span<WritePart> parts, wire::WriteReques
     }
     oldest_time_us = std::min(oldest_time_us, history.first_send_time_us);
     newest_time_us = std::max(newest_time_us, history.first_send_time_us);
+    if (encoder != nullptr && BlockEncoder::CanEncode(part)) {
+      runtime_.HitProbe("client.blocks_sent");
+      encoder->EncodePart(part, *request.add_mutations());
+      continue;
+    }
     for (const std::uint32_t index : indexes) {
       wire::Mutation& message = *request.add_mutations();
       message.set_kind(static_cast<wire::Mutation::Kind>(batch->mutations[index].kind));
@@ -49,11 +60,16 @@ void RequestBuilder::MoveMutations(std::span<WritePart> parts, wire::WriteReques
   request.set_first_send_time_us(oldest_time_us);
   request.set_first_send_span_us(newest_time_us - oldest_time_us);
   sequences_.DescribeFinishedSequences(request);
+  return static_cast<int>(record_count);
 }
 
 void RequestBuilder::RestoreMutations(std::span<WritePart> parts, wire::WriteRequest& request) {
   auto message = request.mutable_mutations()->begin();
   for (const WritePart& part : parts) {
+    if (HasBlocks(*message)) {
+      ++message;
+      continue;
+    }
     for (const std::uint32_t index : part.indexes) {
       SwapKeyAndValue(part.batch->mutations[index], *message++);
     }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 
+#include "client/write/block_encoder.h"
 #include "client/write/write_part.h"
 #include "protocol/transport.h"
 
@@ -26,8 +27,9 @@ class RequestBuilder {
   // erasure would apply to the other parts too.
   bool CanCombine(const WritePart& part) const;
   // Numbers the mutations that have no sequence numbers, and appends all to `request` without
-  // copying. Their keys and values are missing from their batches until RestoreMutations.
-  void MoveMutations(std::span<WritePart> parts, wire::WriteRequest& request);
+  // copying. Their keys and values are missing from their batches until RestoreMutations. If
+  // `encoder` is not null, it encodes the parts that it can. Returns the number of records.
+  int MoveMutations(std::span<WritePart> parts, BlockEncoder* encoder, wire::WriteRequest& request);
   static void RestoreMutations(std::span<WritePart> parts, wire::WriteRequest& request);
   // Call when a server has refused a first-send time.
   void CorrectClock(std::uint64_t server_time_us);

@@ -32,9 +32,12 @@ MutationIndexes WriteBatch::Prepare() {
   unfinished_count = indexes.size();
   if (indexes.size() <= 1) return indexes;
 
-  std::stable_sort(indexes.begin(), indexes.end(), [&](std::uint32_t left, std::uint32_t right) {
-    return mutations[left].key < mutations[right].key;
-  });
+  const auto get_key = [this](std::uint32_t index) -> std::string_view {
+    return mutations[index].key;
+  };
+  if (std::ranges::adjacent_find(indexes, std::greater_equal(), get_key) == indexes.end())
+    return indexes;
+  std::ranges::stable_sort(indexes, {}, get_key);
   MutationIndexes first_indexes = {indexes.front()};
   for (std::size_t position = 1; position < indexes.size(); ++position) {
     const std::uint32_t previous = indexes[position - 1];
@@ -64,8 +67,6 @@ void WriteBatch::FinishMutation(std::uint32_t index, Status status, MutationInde
 }
 
 std::size_t WriteBatch::GetWireBytes(std::uint32_t index) const {
-  // The tags and lengths, the kind, and a sequence number below 2^42.
-  constexpr std::size_t kMaxFramingBytes = 20;
   return mutations[index].key.size() + mutations[index].value.size() + kMaxFramingBytes;
 }
 

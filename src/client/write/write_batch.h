@@ -49,6 +49,9 @@ struct RangeErasure {
 
 // One call of ClientCore::Write.
 struct WriteBatch {
+  // The tags and lengths of a mutation, its kind, and a sequence number below 2^42.
+  static constexpr std::size_t kMaxFramingBytes = 20;
+
   // Records the status of invalid mutations, and returns the first valid mutation of each key, in
   // key order.
   MutationIndexes Prepare();

@@ -21,6 +21,7 @@ struct SharedWriteState {
   RequestBuilder builder;
   LeaderClocks clocks;
   Throttle throttle;
+  BlockEncoder blocks{throttle};
   RequestSlots slots;
   SharedCallerState callers;
   TimePoint closed_loop_until;  // See WriteRequest::is_closed_loop.

@@ -1,0 +1,106 @@
+#include "format/block_list.h"
+
+#include "base/error.h"
+#include "format/block_builder.h"
+#include "format/byte_coding.h"
+#include "rpstore/limits.h"
+
+namespace rpstore {
+namespace {
+
+Status ValidateEntries(const BlockHeader& header, std::span<const Entry> entries) {
+  for (const Entry& entry : entries) {
+    if (entry.tombstone) return {StatusCode::kInvalidArgument, "an entry is a tombstone"};
+    if (entry.key.empty() || entry.key.size() > kMaxKeyBytes) return ValidateKey(entry.key);
+    if (entry.value.size() > kMaxValueBytes) return ValidateValue(entry.value);
+  }
+  if (header.tombstone_count != 0 || header.raw_bytes != CountRawBytes(entries)) {
+    return {StatusCode::kInvalidArgument, "the header's counts differ from those of the payload"};
+  }
+  return Status::Ok();
+}
+
+Status DecodeListedBlock(const ListedBlock& listed, DecodedEntries& output) {
+  const auto entries = VerifyBlock(listed.block).and_then([&](const BlockHeader& header) {
+    return DecodeVerifiedBlock(header, {}, output);
+  });
+  return entries ? ValidateEntries(listed.header, *entries) : entries.error();
+}
+
+}  // namespace
+
+std::string EncodeBlockList(std::span<const Entry> entries) {
+  std::string list;
+  for (const Slice& block : EncodeBlocks(entries, {.codec = BlockCodec::kColumns})) {
+    format::AppendSizedBytes(list, block.view());
+  }
+  return list;
+}
+
+Result<ListedBlocks> ParseBlockList(std::string_view list) {
+  ListedBlocks blocks;
+  format::ByteReader reader(list);
+  do {
+    const std::string_view start = reader.remaining();
+    const std::string_view block = reader.ReadSizedBytes();
+    const Result<BlockHeader> header = ParseBlockHeader(block);
+    if (!header) {
+      return MakeError(StatusCode::kInvalidArgument, "block {} of a block list: {}", blocks.size(),
+                       header.error().message());
+    }
+    if (blocks.size() == kMaxBlockListRecords ||
+        (!blocks.empty() && header->first_key <= blocks.back().header.last_key)) {
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "block {} of a block list is out of order or exceeds the limit of {} records",
+          blocks.size(), kMaxBlockListRecords);
+    }
+    blocks.push_back({start.substr(0, start.size() - reader.remaining().size()), block, *header});
+  } while (!reader.remaining().empty());
+  return blocks;
+}
+
+Result<DecodedEntries> DecodeBlockList(std::span<const ListedBlock> blocks) {
+  DecodedEntries decoded;
+  decoded.entries.reserve(CountListRecords(blocks));
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    if (const Status status = DecodeListedBlock(blocks[index], decoded); !status.ok()) {
+      return MakeError(StatusCode::kInvalidArgument, "block {} of a block list: {}", index,
+                       status.message());
+    }
+  }
+  return decoded;
+}
+
+std::string_view GetListBytes(std::span<const ListedBlock> blocks) {
+  return {blocks.front().element.begin(), blocks.back().element.end()};
+}
+
+KeyRange GetListBounds(std::span<const ListedBlock> blocks) {
+  return {std::string(blocks.front().header.first_key),
+          KeyRange::ForKey(blocks.back().header.last_key).high};
+}
+
+std::size_t CountListRecords(std::span<const ListedBlock> blocks) {
+  std::size_t record_count = 0;
+  for (const ListedBlock& listed : blocks) record_count += listed.header.entry_count;
+  return record_count;
+}
+
+std::size_t CountListRawBytes(std::span<const ListedBlock> blocks) {
+  std::size_t raw_bytes = 0;
+  for (const ListedBlock& listed : blocks) raw_bytes += listed.header.raw_bytes;
+  return raw_bytes;
+}
+
+BlockRun CopyListToRun(std::span<const ListedBlock> blocks) {
+  const std::string_view list = GetListBytes(blocks);
+  const Slice copy{std::string(list)};
+  BlockRun run{GetListBounds(blocks)};
+  for (const ListedBlock& listed : blocks) {
+    run.blocks.push_back(copy.GetSubslice(listed.block.data() - list.data(), listed.block.size()));
+  }
+  return run;
+}
+
+}  // namespace rpstore
