@@ -141,8 +141,8 @@ class BucketGroup {
   // of one loop iteration share a log entry. Mutations of a frozen or prepared range wait for the
   // handoff's decision. `request` is not used after the call.
   virtual void Write(const wire::WriteRequest& request, Callback<wire::WriteReply&> done) = 0;
-  // Adds a sample of the clock of write deadlines to `reply`, if this replica leads.
-  virtual void WriteClockSample(wire::CreditReply& reply) = 0;
+  // Sets `accepts_blocks` and, if this replica leads, a sample of the clock of write deadlines.
+  virtual void FillCreditReply(wire::CreditReply& reply) = 0;
   // Passes a read barrier, then pins the owned parts of `intervals` (ascending and disjoint).
   virtual void PinIntervals(std::vector<KeyRange> intervals, const BarrierOptions& options,
                             Callback<Result<std::vector<PinnedInterval>>> done) = 0;

@@ -154,6 +154,17 @@ void BucketStateMachine::OnRecordsChanged(OwnedBucket& bucket, const MutationVie
   if (leader_) leader_->OnRecordsChanged(bucket, mutation);
 }
 
+void BucketStateMachine::OnBlocksStored(const MutationView& mutation,
+                                        std::span<const ListedBlock> blocks) {
+  host_.metrics.block_records.Increment(static_cast<double>(CountListRecords(blocks)));
+  for (const ListedBlock& listed : blocks) {
+    write_rate_.AddEvent(apply_time_, listed.header.entry_count);
+    state_.buckets.FindBucketAt(listed.header.first_key)
+        ->write_rate.AddEvent(apply_time_, listed.header.entry_count);
+  }
+  if (leader_) leader_->OnBlocksStored(mutation, blocks);
+}
+
 void BucketStateMachine::OnKeyLoaded(const Status& status) {
   if (status.ok()) return replica_.ResumeApply();
   host_.runtime.HitProbe("bucket.insert_read_failed");

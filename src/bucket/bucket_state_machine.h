@@ -84,7 +84,8 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   }
   std::uint64_t GetHandoffCursor() const override { return state_.GetHandoffCursor(); }
   void Write(const wire::WriteRequest& request, Callback<wire::WriteReply&> done) override;
-  void WriteClockSample(wire::CreditReply& reply) override {
+  void FillCreditReply(wire::CreditReply& reply) override {
+    reply.set_accepts_blocks(state_.cluster_version >= ClusterVersion::kRelease07);
     if (leader_) leader_->writes().deadline_clock().WriteSample(reply);
   }
   void PinIntervals(std::vector<KeyRange> intervals, const BarrierOptions& options,
@@ -107,6 +108,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
  private:
   // WriteObserver.
   void OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation) override;
+  void OnBlocksStored(const MutationView& mutation, std::span<const ListedBlock> blocks) override;
   void OnKeyLoaded(const Status& status) override;
 
   ApplyResult ApplyWrites(LogPosition position, const Slice& entry);

@@ -13,6 +13,9 @@ BucketMetrics::BucketMetrics(Metrics& metrics)
       handoff_bytes(metrics.GetCounter("handoff_sent_bytes_total", "Bytes sent in handoff chunks")),
       suspensions(metrics.GetCounter("apply_suspensions_total",
                                      "Inserts that waited for a disk read, on any replica")),
+      block_records(metrics.GetCounter(
+          "block_records_stored_total",
+          "Records stored in the blocks that their client sent, on any replica")),
       buckets(metrics.GetGauge("led_buckets", "Buckets of the groups that this node leads")),
       open_handoffs(metrics.GetGauge("handoffs_open",
                                      "Unfinished handoffs from the groups that this node leads")),

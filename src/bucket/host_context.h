@@ -22,6 +22,7 @@ struct BucketMetrics {
   prometheus::Counter& aborted_handoffs;
   prometheus::Counter& handoff_bytes;
   prometheus::Counter& suspensions;
+  prometheus::Counter& block_records;
   prometheus::Gauge& buckets;
   prometheus::Gauge& open_handoffs;
   prometheus::Gauge& deduplication_bytes;

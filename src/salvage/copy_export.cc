@@ -66,6 +66,8 @@ class OfflineReplica final : private bucket::WriteObserver {
  private:
   void OnRecordsChanged(bucket::OwnedBucket& /*bucket*/,
                         const bucket::MutationView& /*mutation*/) override {}
+  void OnBlocksStored(const bucket::MutationView& /*mutation*/,
+                      std::span<const ListedBlock> /*blocks*/) override {}
   void OnKeyLoaded(const Status& status) override {
     load_status_ = status;
     loop_.Stop();

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "storage/bloom_filter.h"
 #include "storage/read/store_snapshot.h"
+#include "storage/table/key_gap.h"
 
 namespace rpstore::storage {
 namespace {
@@ -94,6 +95,48 @@ Status PartitionedStore::AddRuns(const KeyRange& range, const std::vector<BlockR
   for (const Run& run : added_runs) flusher_.AddTables(run.tables);
   ChargeMemory(memory_bytes);
   return {};
+}
+
+Status PartitionedStore::PutBlocks(const BlockRun& run) {
+  auto tables = CreateBlockTables(run, run.clip, commit_time_);
+  if (!tables) return tables.error();
+  const std::optional<std::vector<RunGap>> gaps = FindGaps(run.clip);
+  if (!gaps || !loaded_run_.IsNewest()) flusher_.AddTables(loaded_run_.Seal());
+  if (gaps) {
+    // A table whose clip still spanned the loaded ones would make compaction rewrite them all.
+    for (const auto& [partition, sequence, range] : *gaps) {
+      partition->GetMutableRuns().EraseRange(range, {sequence, sequence});
+    }
+  } else {
+    // A memtable is newer than every run, so its tombstones would hide the blocks' records.
+    context_->runtime().HitProbe("storage.blocks_put_above_entries");
+    const RunSequence sequence = partitions_.AllocateSequence();
+    for (Partition& partition : partitions_.FindOverlapping(run.clip)) {
+      FreezeMemtable(partition, sequence);
+    }
+  }
+  loaded_run_.AddTables(std::move(*tables));
+  ChargeMemory(CountBlockBytes({run}));
+  return {};
+}
+
+auto PartitionedStore::FindGaps(const KeyRange& range) -> std::optional<std::vector<RunGap>> {
+  std::vector<RunGap> gaps;
+  for (Partition& partition : partitions_.FindOverlapping(range)) {
+    for (const auto& leaf : partition.memtable.PinLeaves(range)) {
+      if (leaf->CountRawBytes(range) > 0) return std::nullopt;
+    }
+    for (const Run& run : partition.runs()) {
+      for (const TableRef& table : run.FindOverlappingTables(range)) {
+        KeyGap gap = FindKeyGap(table, range, context_->engine().cache);
+        // A failed read is repeated, and reported, by the inserts that follow.
+        if (gap.uncached_key) lookup_.LoadKey(*gap.uncached_key, [](const Status& /*status*/) {});
+        if (!gap.range) return std::nullopt;
+        gaps.push_back({&partition, run.sequence, std::move(*gap.range)});
+      }
+    }
+  }
+  return gaps;
 }
 
 void PartitionedStore::SetExpiryCutoff(Timestamp cutoff) {
@@ -268,6 +311,7 @@ void PartitionedStore::FreezeMemtable(Partition& partition, RunSequence sequence
 }
 
 void PartitionedStore::FreezeMemtables() {
+  flusher_.AddTables(loaded_run_.Seal());
   const RunSequence sequence = partitions_.AllocateSequence();
   for (Partition& partition : partitions_.GetAll()) FreezeMemtable(partition, sequence);
   arena_ = CreateArena();

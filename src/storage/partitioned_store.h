@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "storage/loaded_run.h"
 #include "storage/maintenance/compactor.h"
 #include "storage/maintenance/flusher.h"
 #include "storage/maintenance/scrubber.h"
@@ -34,6 +35,8 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   void EraseOlderRecords(const KeyRegion& region, Timestamp time) override;
   void EraseSlots(const KeyRegion& region) override;
   Status AddRuns(const KeyRange& range, const std::vector<BlockRun>& runs) override;
+  Status PutBlocks(const BlockRun& run) override;
+  bool IsRangeEmpty(const KeyRange& range) override { return FindGaps(range).has_value(); }
   void FlushReceivedBlocks() override { flusher_.Flush(/*memory_bytes=*/0, nullptr); }
   void SetExpiryCutoff(Timestamp cutoff) override;
 
@@ -67,6 +70,15 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   bool RunCompactionStep() override { return compactor_.RunStep(); }
   void RunMaintenance(std::uint64_t scrub_bytes) override;
 
+  // A part of a table's clip that has no entry.
+  struct RunGap {
+    Partition* partition = nullptr;
+    RunSequence sequence = 0;
+    KeyRange range;
+  };
+
+  // Returns the gap around `range` of each table that overlaps it, unless it may have an entry.
+  std::optional<std::vector<RunGap>> FindGaps(const KeyRange& range);
   Lookup FindInPartition(Partition& partition, std::string_view key, std::uint64_t key_hash);
   void Write(const Entry& entry);
   bool ShouldDrainBuffer(const Partition& partition) const;
@@ -85,6 +97,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   const std::shared_ptr<StoreContext> context_;
   std::shared_ptr<RecordArena> arena_ = CreateArena();
   PartitionMap partitions_;
+  LoadedRun loaded_run_{partitions_};
   SegmentSet segments_;
   KeyLookup lookup_;
   Flusher flusher_;

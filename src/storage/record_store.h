@@ -106,6 +106,13 @@ class RecordStore {
   // must be new, or be erased by EraseRange or EraseSlots since its last write. Returns
   // kCorruption, and changes nothing, if a block fails verification.
   virtual Status AddRuns(const KeyRange& range, const std::vector<BlockRun>& runs) = 0;
+  // Has the effect of a Put of each entry of `run`, which has no tombstone, and reuses its blocks.
+  // Returns kCorruption, and changes nothing, if a block fails verification. Unless the clip is
+  // empty according to IsRangeEmpty, each call adds a run.
+  virtual Status PutBlocks(const BlockRun& run) = 0;
+  // Returns true only if `range` has no record. It may return false for a range with erased
+  // records, or until a disk read that it starts has ended.
+  virtual bool IsRangeEmpty(const KeyRange& range) = 0;
   // Starts writing the blocks that AddRuns has received. Until they are written they have no
   // filter, so the lookup of an absent key decodes one.
   virtual void FlushReceivedBlocks() = 0;

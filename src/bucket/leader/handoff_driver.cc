@@ -60,10 +60,8 @@ void HandoffDriver::StartTransfer() {
 }
 
 void HandoffDriver::RecordMutation(const MutationView& mutation) {
-  if (!recording_ ||
-      (mutation.kind != wire::Mutation::ERASE_RANGE && !region_.slots.Contains(mutation.key))) {
-    return;
-  }
+  const bool has_one_key = mutation.kind != wire::Mutation::ERASE_RANGE && !mutation.HasBlocks();
+  if (!recording_ || (has_one_key && !region_.slots.Contains(mutation.key))) return;
   if (delta_bytes_ > kMaxDeltaBytes) {
     // The delta is incomplete from here on, so no step in progress may continue.
     recording_ = false;

@@ -14,8 +14,10 @@ class KeySampler {
  public:
   explicit KeySampler(Runtime& runtime) : runtime_(runtime) {}
 
-  void AddKey(std::string_view key) {
-    if (++skipped_count_ >= stride_) StoreKey(key);
+  // `key` stands for `write_count` writes of adjacent keys.
+  void AddKey(std::string_view key, std::size_t write_count = 1) {
+    skipped_count_ += write_count;
+    if (skipped_count_ >= stride_) StoreKey(key);
   }
   // Called every second.
   void Tick();

@@ -147,6 +147,26 @@ void Leader::OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation)
   }
 }
 
+void Leader::OnBlocksStored(const MutationView& mutation, std::span<const ListedBlock> blocks) {
+  const BucketTable& buckets = context_.state.buckets;
+  for (const ListedBlock& listed : blocks) {
+    key_sampler_.AddKey(listed.header.first_key, listed.header.entry_count);
+    // Too high a count for a bucket with a part of the block only brings its size check forward.
+    for (OwnedBucket& bucket : buckets.GetOverlapping(GetListBounds({&listed, 1}))) {
+      splitter_.AddWrittenBytes(bucket, listed.header.raw_bytes);
+    }
+  }
+  // The buckets of an attempt are adjacent.
+  AttemptNumber previous_attempt = 0;
+  for (const OwnedBucket& bucket : buckets.GetOverlapping(GetListBounds(blocks))) {
+    if (std::exchange(previous_attempt, bucket.attempt) == bucket.attempt) continue;
+    const auto driver = drivers_.find(bucket.attempt);
+    if (driver == drivers_.end()) continue;
+    context_.host.runtime.HitProbe("handoff.blocks_in_delta");
+    driver->second.RecordMutation(mutation);
+  }
+}
+
 void Leader::OnBucketsChanged(const BucketEvent& event) {
   BucketMetrics& metrics = context_.host.metrics;
   if (event.kind == BucketEvent::Kind::kHandedOff) return metrics.committed_handoffs.Increment();

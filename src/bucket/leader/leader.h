@@ -35,6 +35,7 @@ class Leader {
   Status AbandonHandoff(AttemptNumber attempt);
 
   void OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation);
+  void OnBlocksStored(const MutationView& mutation, std::span<const ListedBlock> blocks);
   void OnBucketsChanged(const BucketEvent& event);
   void OnSettingsChanged() { retention_cutoff_.ScheduleSettingProposal(); }
   void OnClusterVersionChanged() { version_logger_.LogVersion(); }

@@ -23,6 +23,7 @@ void PendingWrite::FillReply(wire::WriteReply& reply) const {
   for (const std::optional<StatusCode>& code : codes) reply.add_codes(ToInteger(*code));
   if (message != nullptr) reply.set_message(message);
   reply.set_has_expired_keys(has_expired_keys);
+  reply.set_has_only_unpacked_blocks(has_only_unpacked_blocks);
   reply.set_is_deadline_refused(is_deadline_refused);
 }
 

@@ -21,7 +21,7 @@ struct MutationStatus {
 // A write request that a leader has not answered yet.
 struct PendingWrite {
   Callback<wire::WriteReply&> done;
-  // One for each mutation of the client's request; nullopt while it is undecided.
+  // One for each record of the client's request; nullopt while it is undecided.
   absl::InlinedVector<std::optional<StatusCode>, 8> codes;
   const char* message = nullptr;
   std::size_t message_index = 0;
@@ -29,6 +29,7 @@ struct PendingWrite {
   bool has_expired_keys = false;
   bool reports_clock = false;
   bool is_deadline_refused = false;
+  bool has_only_unpacked_blocks = false;
   TimePoint expiry_time = TimePoint::max();  // See DeadlineClock::GetExpiryTime.
   std::optional<TimePoint> held_since;
 

@@ -2,7 +2,11 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
+#include <string_view>
 #include <vector>
+
+#include "base/key_range.h"
 
 namespace rpstore::bucket {
 
@@ -27,12 +31,24 @@ class UnappliedKeys {
     ++generation_key_count_;
     return may_contain;
   }
+  // Adds every key of `range` to the current entry. Only IsInRange finds those.
+  void AddRange(KeyRange range) { ranges_.push_back({entry_count_, std::move(range)}); }
+  bool has_ranges() const { return !ranges_.empty(); }
+  bool IsInRange(std::string_view key) const;
   // The current entry was appended to the log.
-  void FinishEntry() { ++generation_entry_count_; }
+  void FinishEntry() {
+    ++generation_entry_count_;
+    ++entry_count_;
+  }
 
  private:
   using Slot = std::array<std::uint64_t, 2>;  // One word for each generation.
   static constexpr std::size_t kSlotCount = 4096;
+
+  struct EntryRange {
+    std::uint64_t entry_number = 0;
+    KeyRange range;
+  };
 
   static std::uint64_t GetBit(std::uint64_t number) { return std::uint64_t{1} << (number & 63); }
 
@@ -40,6 +56,8 @@ class UnappliedKeys {
   std::size_t generation_ = 0;
   std::size_t generation_key_count_ = 0;
   std::size_t generation_entry_count_ = 0;
+  std::uint64_t entry_count_ = 0;
+  std::deque<EntryRange> ranges_;
 };
 
 }  // namespace rpstore::bucket

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/planted_bug.h"
+#include "bucket/state/block_mutation.h"
 
 namespace rpstore::bucket {
 
@@ -17,6 +18,7 @@ void WriteEntry::AddMutation(MutationView mutation) {
   const bool is_insert = mutation.kind == wire::Mutation::INSERT;
   mutations_.push_back({storage::HashFilterKey(mutation.key), bytes_.size(),
                         is_insert ? Lookup::State::kNotCached : Lookup::State::kFound});
+  mutations_.back().has_blocks = mutation.HasBlocks();
   mutation.is_key_absent = false;
   AppendMutation(bytes_, mutation);
 }
@@ -62,9 +64,13 @@ std::vector<std::size_t> WriteEntry::LookUpInserts(const GroupState& state) {
 // its return starts only after its departure was applied.
 void WriteEntry::FlagAbsentKeys(UnappliedKeys& unapplied_keys) {
   for (const EncodedMutation& mutation : mutations_) unapplied_keys.Prefetch(mutation.key_hash);
-  for (const EncodedMutation& mutation : mutations_) {
-    const bool may_change = unapplied_keys.TestAndAdd(mutation.key_hash) &&
-                            !IsBugPlanted("insert_ignores_unapplied_writes");
+  for (std::size_t index = 0; index < mutations_.size(); ++index) {
+    const EncodedMutation& mutation = mutations_[index];
+    if (mutation.has_blocks) unapplied_keys.AddRange(GetBlockRegion(GetMutation(index)).range);
+    const bool may_change =
+        (unapplied_keys.TestAndAdd(mutation.key_hash) ||
+         (unapplied_keys.has_ranges() && unapplied_keys.IsInRange(GetMutation(index).key))) &&
+        !IsBugPlanted("insert_ignores_unapplied_writes");
     if (mutation.state == Lookup::State::kAbsent && mutation.is_owned && !may_change) {
       bytes_[mutation.offset] |= kKeyAbsentFlag;
     }
@@ -79,12 +85,14 @@ void WriteEntry::RemoveRefusedMutations() {
   for (PendingWrite& write : original.writes_) {
     BeginRequest(ReadStamp(reader));
     std::size_t code_index = 0;
-    for (MutationView mutation; ReadMutation(reader, mutation); ++index, ++code_index) {
-      code_index = write.FindUndecided(code_index);
-      if (const auto refusal = original.refusals_.find(index);
-          refusal != original.refusals_.end()) {
-        write.Decide(code_index, refusal->second);
-      } else {
+    for (MutationView mutation; ReadMutation(reader, mutation); ++index) {
+      const auto refusal = original.refusals_.find(index);
+      const bool is_refused = refusal != original.refusals_.end();
+      for (std::size_t count = CountRecords(mutation); count > 0; --count, ++code_index) {
+        code_index = write.FindUndecided(code_index);
+        if (is_refused) write.Decide(code_index, refusal->second);
+      }
+      if (!is_refused) {
         AddMutation(mutation);
         mutations_.back().state = original.mutations_[index].state;
       }

@@ -50,6 +50,7 @@ class WriteEntry {
     // As of the latest lookup. Any mutation but an insert needs none, and counts as kFound.
     Lookup::State state = Lookup::State::kNotCached;
     bool is_owned = false;  // Whether the group had the key's bucket at that lookup.
+    bool has_blocks = false;
   };
 
   std::string bytes_;

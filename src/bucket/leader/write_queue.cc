@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "bucket/leader/block_planner.h"
+
 namespace rpstore::bucket {
 namespace {
 
@@ -76,6 +78,8 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
     SendReply(write);
     return;
   }
+  if (HasBlocks(request)) [[unlikely]]
+    return WriteBlocks(request, stamp, std::move(write));
   // The stamp is logged even if every mutation is refused: its low-water mark is what shrinks a
   // full deduplication table.
   BeginRequest(stamp);
@@ -89,6 +93,49 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
     }
   }
   EndRequest(std::move(write), request.is_closed_loop());
+}
+
+void WriteQueue::WriteBlocks(const wire::WriteRequest& request, const RequestStamp& stamp,
+                             PendingWrite write) {
+  const Result<DecodedWrite> decoded = DecodedWrite::Decode(request);
+  if (!decoded) {
+    write.DecideRemaining({decoded.error().code(), decoded.error().message().c_str()});
+    return SendReply(write);
+  }
+  write.codes.resize(decoded->record_count());
+  BeginRequest(stamp);
+  std::size_t index = 0;
+  const auto add_mutation = [&](const MutationView& mutation) {
+    const std::optional<MutationStatus> refusal =
+        AdmitMutation(stamp.client_id, mutation, index == 0);
+    const std::size_t end_index = index + CountRecords(mutation);
+    if (!refusal) open_entry_.AddMutation(mutation);
+    while (refusal && index < end_index) write.Decide(index++, *refusal);
+    index = end_index;
+  };
+  const bool keeps_blocks = decoded->PlanMutations(
+      context_.state, [this](const KeyRange& range) { return HasPendingWrite(range); },
+      add_mutation);
+  // The next attempt of a misdirected or held write may find an empty range.
+  write.has_only_unpacked_blocks =
+      !keeps_blocks &&
+      context_.state.GetWriteAccess({.key = request.mutations(0).key()}) == WriteAccess::kAllowed;
+  context_.host.runtime.HitProbe(keeps_blocks ? "bucket.blocks_admitted"
+                                              : "bucket.blocks_unpacked");
+  EndRequest(std::move(write), request.is_closed_loop());
+}
+
+bool WriteQueue::HasPendingWrite(const KeyRange& range) const {
+  const auto is_affecting = [&range](std::string_view entry) {
+    return !entry.empty() && IsEntryAffecting(Slice(nullptr, entry), {&range, 1});
+  };
+  return is_affecting(open_entry_.bytes()) ||
+         absl::c_any_of(
+             sealed_,
+             [&](const SealedEntry& sealed) { return is_affecting(sealed.entry.bytes()); }) ||
+         absl::c_any_of(proposed_, [&](const ProposedEntry& entry) {
+           return is_affecting(entry.bytes.view());
+         });
 }
 
 std::optional<MutationStatus> WriteQueue::AdmitRequest(const RequestStamp& stamp) {
@@ -213,12 +260,13 @@ void WriteQueue::ProposeEntry(WriteEntry& entry) {
   unapplied_keys_.StartEntry(proposed_.size());
   entry.FlagAbsentKeys(unapplied_keys_);
   // The log retains the entry, so it gets a copy of the exact size and the buffer is reused.
-  const Result<LogPosition> position =
-      context_.replica.Propose(Slice(entry.bytes()), Urgency::kNormal);
+  Slice bytes(entry.bytes());
+  const Result<LogPosition> position = context_.replica.Propose(bytes, Urgency::kNormal);
   std::vector<PendingWrite> writes = entry.Reset(2 * kTargetEntryBytes);
   if (position) {
     unapplied_keys_.FinishEntry();
-    proposed_.push_back({*position, std::move(writes), context_.host.runtime.Now()});
+    proposed_.push_back(
+        {*position, std::move(writes), context_.host.runtime.Now(), std::move(bytes)});
     return;
   }
   for (PendingWrite& write : writes) {
@@ -254,13 +302,18 @@ void WriteQueue::AnswerOrHoldWrites(std::span<PendingWrite> writes, const Slice&
     const RequestStamp stamp = ReadStamp(reader);
     std::string held_mutations;
     std::size_t index = 0;
-    for (MutationView mutation; ReadMutation(reader, mutation); ++outcome, ++index) {
+    const auto answer_or_hold = [&](const MutationView& record) {
       index = write.FindUndecided(index);
       if (*outcome == MutationOutcome::kHeld) {
-        AppendMutation(held_mutations, mutation);
+        AppendMutation(held_mutations, record);
       } else {
         write.Decide(index, GetMutationStatus(*outcome));
       }
+      ++outcome;
+      ++index;
+    };
+    for (MutationView mutation; ReadMutation(reader, mutation);) {
+      VisitRecordMutations(mutation, answer_or_hold);
     }
     if (held_mutations.empty()) {
       SendReply(write);

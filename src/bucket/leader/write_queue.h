@@ -48,6 +48,7 @@ class WriteQueue {
     LogPosition position;
     std::vector<PendingWrite> writes;
     TimePoint time;
+    Slice bytes;
   };
 
   struct HeldWrite {
@@ -59,6 +60,11 @@ class WriteQueue {
   static MutationStatus GetMutationStatus(MutationOutcome outcome);
 
   std::optional<MutationStatus> AdmitRequest(const RequestStamp& stamp);
+  // Continues Write for an admitted `request` that has blocks.
+  void WriteBlocks(const wire::WriteRequest& request, const RequestStamp& stamp,
+                   PendingWrite write);
+  // Returns whether a mutation that is not applied yet may change a record of `range`.
+  bool HasPendingWrite(const KeyRange& range) const;
   // Refuses the undecided mutations of `write` if it has expired, and returns whether it did.
   bool RefuseIfExpired(PendingWrite& write);
   std::optional<MutationStatus> AdmitMutation(std::uint64_t client_id, const MutationView& mutation,

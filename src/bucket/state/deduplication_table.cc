@@ -53,6 +53,12 @@ void DeduplicationTable::AddResult(ClientResults& client, std::uint64_t sequence
   size_bytes_ += client.GetSizeBytes();
 }
 
+void DeduplicationTable::AddResults(ClientResults& client, std::uint64_t begin, std::uint64_t end) {
+  size_bytes_ -= client.GetSizeBytes();
+  client.point_results_.AddResults(begin, end);
+  size_bytes_ += client.GetSizeBytes();
+}
+
 void DeduplicationTable::RaiseFloor(std::uint64_t floor_us) {
   floor_us_ = std::max(floor_us_, floor_us);
   boost::unordered::erase_if(clients_, [this](const auto& entry) {

@@ -28,6 +28,8 @@ class DeduplicationTable {
   // `high` is empty, except for the erasure of `slots` in [key, high).
   void AddResult(ClientResults& client, std::uint64_t sequence, std::string_view key,
                  std::string_view high, StatusCode code, SlotMask slots = SlotMask::All());
+  // Adds the result kOk for the sequence numbers in [begin, end).
+  void AddResults(ClientResults& client, std::uint64_t begin, std::uint64_t end);
   // Removes the clients that have sent nothing new since `floor_us`.
   void RaiseFloor(std::uint64_t floor_us);
 

@@ -53,10 +53,10 @@ IntervalLengths FinishedSequences::ListIntervalLengths() const {
   return lengths;
 }
 
-bool FinishedSequences::IsInInterval(std::uint64_t sequence) const {
+bool FinishedSequences::Overlaps(std::uint64_t begin, std::uint64_t end) const {
   const auto interval = absl::c_partition_point(
-      intervals_, [sequence](const Interval& other) { return other.end <= sequence; });
-  return interval != intervals_.end() && interval->begin <= sequence;
+      intervals_, [begin](const Interval& other) { return other.end <= begin; });
+  return begin < low_water_mark_ || (interval != intervals_.end() && interval->begin < end);
 }
 
 void FinishedSequences::AddInterval(Interval added) {

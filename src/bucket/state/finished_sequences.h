@@ -26,8 +26,10 @@ class FinishedSequences {
   // The lowest number that is not in the set.
   std::uint64_t low_water_mark() const { return low_water_mark_; }
   bool Contains(std::uint64_t sequence) const {
-    return sequence < low_water_mark_ || (!intervals_.empty() && IsInInterval(sequence));
+    return sequence < low_water_mark_ || (!intervals_.empty() && Overlaps(sequence, sequence + 1));
   }
+  // Returns whether the set has a number of the non-empty interval [begin, end).
+  bool Overlaps(std::uint64_t begin, std::uint64_t end) const;
   // Adds every number below `low_water_mark`, and the finished intervals of `lengths`.
   void Add(std::uint64_t low_water_mark, std::span<const std::uint64_t> lengths);
   IntervalLengths ListIntervalLengths() const;
@@ -40,7 +42,6 @@ class FinishedSequences {
   const std::vector<Interval>& intervals() const { return intervals_; }
 
  private:
-  bool IsInInterval(std::uint64_t sequence) const;
   void AddInterval(Interval added);
 
   std::uint64_t low_water_mark_ = 0;

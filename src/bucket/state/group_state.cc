@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "bucket/state/block_mutation.h"
+
 namespace rpstore::bucket {
 
 void GroupState::RaiseDeduplicationFloor(std::uint64_t floor_us) {
@@ -20,7 +22,7 @@ bool GroupState::IsAnyKeyPrepared(const KeyRange& range, SlotMask slots) const {
 }
 
 WriteAccess GroupState::GetWriteAccess(const MutationView& mutation) const {
-  if (mutation.kind != wire::Mutation::ERASE_RANGE) {
+  if (mutation.kind != wire::Mutation::ERASE_RANGE && !mutation.HasBlocks()) {
     if (const OwnedBucket* bucket = buckets.FindBucket(mutation.key)) {
       return bucket->IsWritable(mutation.key) ? WriteAccess::kAllowed : WriteAccess::kHeld;
     }
@@ -28,8 +30,10 @@ WriteAccess GroupState::GetWriteAccess(const MutationView& mutation) const {
                                                                    SlotMask::ForKey(mutation.key));
     return is_prepared ? WriteAccess::kHeld : WriteAccess::kMisdirected;
   }
-  const KeyRegion region = mutation.GetErasedRegion();
-  if (IsAnyKeyPrepared(region.range, region.slots)) return WriteAccess::kHeld;
+  const KeyRegion region =
+      mutation.HasBlocks() ? GetBlockRegion(mutation) : mutation.GetErasedRegion();
+  if (!mutation.HasBlocks() && IsAnyKeyPrepared(region.range, region.slots))
+    return WriteAccess::kHeld;
   if (!region.empty() && !buckets.IsOwned(region.range, region.slots)) {
     return WriteAccess::kMisdirected;
   }

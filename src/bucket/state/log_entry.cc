@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "format/block_list.h"
 
 namespace rpstore::bucket {
 namespace {
@@ -18,6 +19,10 @@ bool IsVisibleToReaders(const wire::BucketCommand& command) {
 }
 
 bool IsMutationAffecting(const MutationView& mutation, const KeyRange& range) {
+  if (mutation.HasBlocks()) {
+    return mutation.key < range.high &&
+           range.low <= ParseBlockList(mutation.value).value().back().header.last_key;
+  }
   if (mutation.kind != wire::Mutation::ERASE_RANGE) return range.Contains(mutation.key);
   return mutation.key < range.high && range.low < mutation.value;
 }

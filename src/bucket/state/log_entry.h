@@ -10,6 +10,7 @@
 #include "bucket/bucket.pb.h"
 #include "bucket/state/finished_sequences.h"
 #include "format/byte_coding.h"
+#include "protocol/block_mutations.h"
 
 namespace rpstore::bucket {
 
@@ -38,7 +39,8 @@ struct RequestStamp {
   static RequestStamp FromWire(const wire::WriteRequest& request);
 };
 
-// For ERASE_RANGE, the range is [key, value), and only the keys in `slots` are erased.
+// For ERASE_RANGE, the range is [key, value), and only the keys in `slots` are erased. For the
+// kinds with blocks, see block_mutation.h.
 struct MutationView {
   wire::Mutation::Kind kind = wire::Mutation::INSERT;
   std::uint64_t sequence = 0;
@@ -52,7 +54,10 @@ struct MutationView {
     return {mutation.kind(),  mutation.sequence(),     mutation.key(),
             mutation.value(), /*is_key_absent=*/false, ~SlotMask(mutation.excluded_slots())};
   }
-  bool IsStoring() const { return kind == wire::Mutation::INSERT || kind == wire::Mutation::PUT; }
+  bool IsStoring() const {
+    return kind != wire::Mutation::ERASE && kind != wire::Mutation::ERASE_RANGE;
+  }
+  bool HasBlocks() const { return IsBlockKind(kind); }
   KeyRegion GetErasedRegion() const { return {{std::string(key), std::string(value)}, slots}; }
 };
 
@@ -64,7 +69,7 @@ void AppendMutation(std::string& output, const MutationView& mutation);
 inline bool ReadMutation(format::ByteReader& reader, MutationView& mutation) {
   const std::uint8_t tag = reader.ReadByte();
   const std::uint8_t kind = tag & ~(kKeyAbsentFlag | kHasSlotsFlag);
-  if (kind > wire::Mutation::ERASE_RANGE) return false;
+  if (kind > wire::Mutation::PUT_BLOCKS) return false;
   mutation.kind = static_cast<wire::Mutation::Kind>(kind);
   mutation.is_key_absent = (tag & kKeyAbsentFlag) != 0;
   mutation.sequence = reader.ReadVarint();

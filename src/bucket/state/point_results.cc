@@ -15,6 +15,10 @@ std::uint64_t GetBitsBelow(std::uint64_t index, std::uint64_t sequence) {
   return index < sequence / kPageBits ? ~std::uint64_t{0} : 0;
 }
 
+std::uint64_t GetBitsInside(std::uint64_t index, std::uint64_t begin, std::uint64_t end) {
+  return GetBitsBelow(index, end) & ~GetBitsBelow(index, begin);
+}
+
 }  // namespace
 
 std::optional<StatusCode> PointResults::FindResult(std::uint64_t sequence) const {
@@ -31,6 +35,20 @@ void PointResults::AddResult(std::uint64_t sequence, StatusCode code) {
   AddPage({sequence / kPageBits, GetBit(sequence), code == StatusCode::kOk ? 0 : GetBit(sequence)});
 }
 
+bool PointResults::HasResults(std::uint64_t begin, std::uint64_t end) const {
+  auto page = std::ranges::lower_bound(pages_, begin / kPageBits, {}, &Page::index);
+  for (; page != pages_.end() && page->index <= end / kPageBits; ++page) {
+    if ((page->executed_bits & GetBitsInside(page->index, begin, end)) != 0) return true;
+  }
+  return false;
+}
+
+void PointResults::AddResults(std::uint64_t begin, std::uint64_t end) {
+  for (std::uint64_t index = begin / kPageBits; index <= end / kPageBits; ++index) {
+    AddPage({index, GetBitsInside(index, begin, end)});
+  }
+}
+
 void PointResults::AddPage(const Page& added) {
   if (added.executed_bits == 0) return;
   auto page = std::ranges::lower_bound(pages_, added.index, {}, &Page::index);
@@ -43,7 +61,7 @@ void PointResults::RemoveResults(std::uint64_t begin, std::uint64_t end) {
   const auto first = std::ranges::lower_bound(pages_, begin / kPageBits, {}, &Page::index);
   auto last = first;
   for (; last != pages_.end() && last->index <= end / kPageBits; ++last) {
-    last->executed_bits &= GetBitsBelow(last->index, begin) | ~GetBitsBelow(last->index, end);
+    last->executed_bits &= ~GetBitsInside(last->index, begin, end);
     last->conflict_bits &= last->executed_bits;
   }
   const auto is_empty = [](const Page& page) { return page.executed_bits == 0; };

@@ -25,6 +25,9 @@ class PointResults {
   // Returns kOk or kAlreadyExists, or nullopt if `sequence` has no result.
   std::optional<StatusCode> FindResult(std::uint64_t sequence) const;
   void AddResult(std::uint64_t sequence, StatusCode code);
+  // Both apply to the sequence numbers in [begin, end). The added results are kOk.
+  bool HasResults(std::uint64_t begin, std::uint64_t end) const;
+  void AddResults(std::uint64_t begin, std::uint64_t end);
   // Idempotent.
   void AddPage(const Page& added);
   // Removes the results of the sequence numbers in [begin, end).

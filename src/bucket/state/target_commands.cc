@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/error.h"
 #include "base/planted_bug.h"
+#include "bucket/state/block_mutation.h"
 #include "bucket/state/ownership_changes.h"
 #include "bucket/state/retention_commands.h"
 #include "bucket/state/snapshot_chunk.h"
@@ -83,6 +84,8 @@ void StageDelta(GroupState& state, const KeyRegion& region, const Slice& payload
     if (mutation.kind == wire::Mutation::ERASE_RANGE) {
       const KeyRegion erased = mutation.GetErasedRegion().Intersect(region);
       if (!erased.empty()) EraseRecords(state, erased);
+    } else if (mutation.HasBlocks()) {
+      StoreBlocks(store, mutation, region);
     } else if (!region.Contains(mutation.key)) {
       continue;
     } else if (mutation.IsStoring()) {

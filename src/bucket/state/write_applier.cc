@@ -4,6 +4,7 @@
 
 #include "base/planted_bug.h"
 #include "base/prefetch.h"
+#include "bucket/state/block_mutation.h"
 #include "bucket/state/stored_regions.h"
 #include "routing/coverage_set.h"
 #include "rpstore/key_codec.h"
@@ -50,6 +51,10 @@ bool WriteApplier::ApplyRequest(std::string_view entry, const RequestStamp& stam
     const std::size_t offset = entry.size() - reader.remaining().size();
     MutationView mutation;
     if (!ReadMutation(reader, mutation)) return true;
+    if (mutation.HasBlocks()) [[unlikely]] {
+      ApplyBlocks(stamp, client, mutation);
+      continue;
+    }
     const std::optional<MutationOutcome> outcome = ApplyMutation(stamp, client, mutation);
     if (!outcome) [[unlikely]] {
       runtime_.HitProbe("bucket.insert_suspended");
@@ -109,6 +114,35 @@ std::optional<MutationOutcome> WriteApplier::ApplyMutation(const RequestStamp& s
   return conflicts ? MutationOutcome::kAlreadyExists : MutationOutcome::kOk;
 }
 
+void WriteApplier::ApplyBlocks(const RequestStamp& stamp, ClientResults& client,
+                               const MutationView& mutation) {
+  const ListedBlocks blocks = ListBlocks(mutation);
+  const std::size_t record_count = CountListRecords(blocks);
+  const std::uint64_t end_sequence = mutation.sequence + record_count;
+  const std::optional<Timestamp> cutoff = GetCutoff();
+  if (client.finished().Overlaps(mutation.sequence, end_sequence) ||
+      client.point_results().HasResults(mutation.sequence, end_sequence) ||
+      state_.GetWriteAccess(mutation) != WriteAccess::kAllowed ||
+      stamp.oldest_send_time_us < state_.deduplication.floor_us() ||
+      (cutoff && HasRecordBefore(blocks, *cutoff))) {
+    runtime_.HitProbe("bucket.blocks_applied_by_record");
+    return VisitRecordMutations(mutation, [&](MutationView record) {
+      record.is_key_absent = true;
+      outcomes_.push_back(ApplyMutation(stamp, client, record).value());
+    });
+  }
+  runtime_.HitProbe("bucket.blocks_stored");
+  const KeyRange bounds = GetListBounds(blocks);
+  StoreBlocks(*state_.store, mutation, {bounds});
+  state_.counters.ingested_bytes += CountListRawBytes(blocks);
+  for (OwnedBucket& bucket : state_.buckets.GetOverlapping(bounds)) {
+    bucket.writers.AddClient(stamp.client_id);
+  }
+  state_.deduplication.AddResults(client, mutation.sequence, end_sequence);
+  outcomes_.insert(outcomes_.end(), record_count, MutationOutcome::kOk);
+  observer_.OnBlocksStored(mutation, blocks);
+}
+
 MutationOutcome WriteApplier::GetRefusal(const MutationView& mutation) {
   if (state_.GetWriteAccess(mutation) != WriteAccess::kHeld) return MutationOutcome::kMisdirected;
   runtime_.HitProbe("handoff.write_held");
@@ -147,12 +181,18 @@ void WriteApplier::EraseRegion(const KeyRegion& region, std::uint64_t client_id)
   }
 }
 
-bool WriteApplier::IsExpired(std::string_view key) const {
+std::optional<Timestamp> WriteApplier::GetCutoff() const {
   const std::uint64_t cutoff_us =
       std::max(state_.retention.cutoff_us, state_.retention.unchecked_cutoff_us);
-  if (cutoff_us == 0) return false;
+  if (cutoff_us == 0) return std::nullopt;
+  return Timestamp(std::chrono::microseconds(cutoff_us));
+}
+
+bool WriteApplier::IsExpired(std::string_view key) const {
+  const std::optional<Timestamp> cutoff = GetCutoff();
+  if (!cutoff) return false;
   const std::optional<DecodedKey> decoded = DecodeKey(key);
-  return decoded && decoded->time < Timestamp(std::chrono::microseconds(cutoff_us));
+  return decoded && decoded->time < *cutoff;
 }
 
 std::optional<WriteApplier::Comparison> WriteApplier::CompareWithCached(std::string_view key,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bucket/state/group_state.h"
+#include "format/block_list.h"
 
 namespace rpstore::bucket {
 
@@ -24,6 +25,9 @@ class WriteObserver {
   virtual ~WriteObserver() = default;
   // `mutation` has changed the records of `bucket`. A range erasure is clipped to the bucket.
   virtual void OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation) = 0;
+  // The `blocks` of `mutation` were stored as they are.
+  virtual void OnBlocksStored(const MutationView& mutation,
+                              std::span<const ListedBlock> blocks) = 0;
   // The disk read that suspended an entry has ended. After an error the entry cannot be applied.
   virtual void OnKeyLoaded(const Status& status) = 0;
 };
@@ -37,7 +41,7 @@ class WriteApplier {
   // Returns false if an insert waits for a disk read. After WriteObserver::OnKeyLoaded, a call with
   // the same entry continues at that insert.
   [[nodiscard]] bool ApplyEntry(std::string_view entry);
-  // One for each mutation of the last applied entry.
+  // One for each mutation, or record in a block, of the last applied entry.
   std::span<const MutationOutcome> outcomes() const { return outcomes_; }
 
  private:
@@ -56,8 +60,11 @@ class WriteApplier {
                                                const MutationView& mutation);
   MutationOutcome ApplyRangeErasure(const RequestStamp& stamp, ClientResults& client,
                                     const MutationView& mutation);
+  void ApplyBlocks(const RequestStamp& stamp, ClientResults& client, const MutationView& mutation);
   MutationOutcome GetRefusal(const MutationView& mutation);
   void EraseRegion(const KeyRegion& region, std::uint64_t client_id);
+  // Returns nullopt if no key can be expired.
+  std::optional<Timestamp> GetCutoff() const;
   bool IsExpired(std::string_view key) const;
 
   std::optional<Comparison> CompareWithCached(std::string_view key, std::string_view value);

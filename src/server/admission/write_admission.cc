@@ -136,7 +136,7 @@ void RegisterCreditHandler(Transport& transport, GroupCreditPools& credits, Buck
                           reply.set_credit_bytes(size_bytes);
                           reply.set_lifetime_ms(CreditPool::kLifetime.count());
                           if (BucketGroup* owner = buckets.FindGroup(group))
-                            owner->WriteClockSample(reply);
+                            owner->FillCreditReply(reply);
                           transport.Reply(token, reply, {});
                         },
                         incoming.arrival_time - std::chrono::milliseconds(request.age_ms())});

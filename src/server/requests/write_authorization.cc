@@ -9,7 +9,8 @@ namespace rpstore {
 namespace {
 
 Role GetRequiredRole(const wire::Mutation& mutation) {
-  if (mutation.kind() == wire::Mutation::INSERT) return Role::kInserter;
+  if (mutation.kind() == wire::Mutation::INSERT || mutation.kind() == wire::Mutation::INSERT_BLOCKS)
+    return Role::kInserter;
   return mutation.kind() == wire::Mutation::ERASE_RANGE ? Role::kAdmin : Role::kWriter;
 }
 

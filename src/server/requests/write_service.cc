@@ -6,8 +6,11 @@
 
 #include "base/error.h"
 #include "base/prefetch.h"
+#include "format/block_list.h"
 #include "lease/membership_lease.h"
+#include "protocol/block_mutations.h"
 #include "routing/members_digest.h"
+#include "rpstore/limits.h"
 #include "server/requests/write_authorization.h"
 
 namespace rpstore {
@@ -30,6 +33,16 @@ void HideResults(const Status& reason, wire::WriteReply& reply) {
   reply.set_message(reason.message());
 }
 
+bool HasManyRecords(const wire::WriteRequest& request) {
+  return request.mutations_size() > 1 || HasBlocks(request.mutations(0));
+}
+
+std::string_view GetLastKey(const wire::Mutation& mutation) {
+  if (!HasBlocks(mutation)) return mutation.key();
+  const Result<ListedBlocks> blocks = ParseBlockList(mutation.value());
+  return blocks ? blocks->back().header.last_key.substr(0, kMaxKeyBytes) : mutation.key();
+}
+
 Status ValidateWrite(const wire::WriteRequest& request) {
   if (request.mutations().empty())
     return {StatusCode::kInvalidArgument, "write request has no mutation"};
@@ -40,7 +53,8 @@ Status ValidateWrite(const wire::WriteRequest& request) {
     }
     if (mutation.kind() != wire::Mutation::ERASE_RANGE) {
       RP_RETURN_IF_ERROR(ValidateKey(mutation.key()));
-      RP_RETURN_IF_ERROR(ValidateValue(mutation.value()));
+      // The leader validates blocks when it decodes them.
+      if (!HasBlocks(mutation)) RP_RETURN_IF_ERROR(ValidateValue(mutation.value()));
     } else if (mutation.key() >= mutation.value() || mutation.value() > GetEndKey()) {
       return {StatusCode::kInvalidArgument, "range to erase is empty or exceeds the key space"};
     } else {
@@ -120,7 +134,7 @@ void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, Time
                           HasStaleMembers(write.admitted.group);
   write.first_key.assign(first_key.begin(), first_key.end());
   write.last_key.clear();
-  if (request_.mutations_size() > 1) write.last_key = request_.mutations().rbegin()->key();
+  if (HasManyRecords(request_)) write.last_key = GetLastKey(*request_.mutations().rbegin());
   group.Write(request_, [this, &write](wire::WriteReply& reply) { CompleteReply(write, reply); });
 }
 
@@ -200,7 +214,7 @@ void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
   const std::size_t max_bytes = group != nullptr && request_.bypasses_leader()
                                     ? kMaxBypassingWriteBytes
                                     : kMaxUncreditedWriteBytes;
-  if (incoming.body.size() > max_bytes && request_.mutations_size() > 1) {
+  if (incoming.body.size() > max_bytes && HasManyRecords(request_)) {
     return DeclineLargeWrite(incoming, group);
   }
   if (group != nullptr &&

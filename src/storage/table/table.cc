@@ -117,4 +117,20 @@ Result<std::vector<TableRef>> CreateBlockTables(const BlockRun& run, const KeyRa
   return tables;
 }
 
+TableRef ConcatenateBlockTables(std::span<const TableRef> tables) {
+  BlockTableBuilder builder;
+  for (const TableRef& reference : tables) {
+    const TableContents& contents = *reference.table->contents;
+    const BlockInterval interval{0, contents.block_count()};
+    const std::vector<Slice> blocks = contents.ReadBlocks(interval, IoMode::kCachedOnly).value();
+    const std::vector<Slice> columns =
+        contents.ReadCommitTimeColumns(interval, IoMode::kCachedOnly).value();
+    for (std::size_t index = 0; index < blocks.size(); ++index) {
+      const BlockHeader header = ParseBlockHeader(blocks[index].view()).value();
+      RP_CHECK(builder.AddBlock(blocks[index], header, columns[index]).ok());
+    }
+  }
+  return std::move(builder).Finish();
+}
+
 }  // namespace rpstore::storage

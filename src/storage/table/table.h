@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "rpstore/key_codec.h"
@@ -87,5 +88,9 @@ TableRef CreateLeafTable(MemtableContents contents, std::shared_ptr<const Record
 // `range`, in ascending order. A block without a commit time column gets `default_commit_time`.
 Result<std::vector<TableRef>> CreateBlockTables(const BlockRun& run, const KeyRange& range,
                                                 CommitTime default_commit_time);
+
+// Returns one in-memory table of all blocks of `tables`, which come from CreateBlockTables, ascend
+// and are not on disk.
+TableRef ConcatenateBlockTables(std::span<const TableRef> tables);
 
 }  // namespace rpstore::storage
