@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/prefetch.h"
+#include "client/changes/change_window.h"
 #include "client/rpc/hedged_call.h"
 #include "client/scan/operation.h"
 #include "client/write/erase_range.h"
@@ -68,6 +69,13 @@ class RoutingClientCore final : public ClientCore {
     ++context_.stats.operations;
     client::StartScanStream(context_, std::move(options), GetStartTime(call_time),
                             std::move(consume), std::move(done));
+  }
+
+  void ReadChanges(ChangeOptions options, ChangeConsumer consume, Callback<ChangeEnd> done,
+                   CallTime call_time) override {
+    ++context_.stats.operations;
+    client::StartChangeWindow(context_, std::move(options), GetStartTime(call_time),
+                              std::move(consume), std::move(done));
   }
 
   void Locate(std::string key, Callback<Result<Location>> done, CallTime call_time) override {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/key_region.h"
+#include "rpstore/changes.h"
 #include "rpstore/types.h"
 #include "runtime/runtime.h"
 
@@ -18,6 +19,7 @@ class ClientCore {
  public:
   // Receives a batch, and a continuation to call with true for the next batch or false to stop.
   using BatchConsumer = Callback<ScanResult, Callback<bool>>;
+  using ChangeConsumer = Callback<ChangeBatch, Callback<bool>>;
 
   // When the application made a call, if that was earlier than now. Its timeout starts then.
   using CallTime = std::optional<TimePoint>;
@@ -37,6 +39,8 @@ class ClientCore {
                     CallTime call_time = {}) = 0;
   virtual void ScanStream(ScanOptions options, BatchConsumer consume, Callback<ScanEnd> done,
                           CallTime call_time = {}) = 0;
+  virtual void ReadChanges(ChangeOptions options, ChangeConsumer consume, Callback<ChangeEnd> done,
+                           CallTime call_time = {}) = 0;
   virtual void Locate(std::string key, Callback<Result<Location>> done,
                       CallTime call_time = {}) = 0;
   // "status", "buckets" and "config-get" are sent as kInspect, other commands as kAdminister.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "client/changes/window_state.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::client {
@@ -17,6 +18,8 @@ constexpr std::size_t kMaxReplyBytes = std::size_t{768} << 10;
 constexpr std::size_t kStripeBytes = std::size_t{480} << 10;
 // A request for stripes gets whole blocks, which would multiply the size of many small regions.
 constexpr std::size_t kMaxRegionsForStriping = 2;
+// The request of a change window may first wait for a log entry, on whichever replica.
+constexpr Duration kWindowHedgeDelay = std::chrono::milliseconds(60);
 
 // Returns how many of the next `record_limit` records the slots of `regions` are unlikely to
 // exceed.
@@ -122,6 +125,8 @@ wire::ScanRequest ScanFetcher::BuildMessage(const PlannedRequest& plan, std::uin
                                          !context_.view.is_transient());
   message.set_max_bytes(max_bytes);
   message.set_query(options_.encoded_query);
+  if (options_.window != nullptr)
+    options_.window->FillRequest(context_.runtime.Now(), *message.mutable_window());
   if (plan.read_position) *message.mutable_read_position() = *plan.read_position;
   message.set_silent_node(ToInteger(plan.silent_node));
   if (asks_for_stripes && !options_.has_limit && region_count <= kMaxRegionsForStriping) {
@@ -178,6 +183,10 @@ void ScanFetcher::SendRequest(PlannedRequest plan, wire::ScanRequest message,
     HandleOutcome(outcome...);
   }));
   hedger_.ScheduleHedges(request);
+  if (options_.window == nullptr) return;
+  request.may_hedge_early = false;
+  request.early_hedge_time = TimePoint::max();
+  request.late_hedge_time += kWindowHedgeDelay;
 }
 
 void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,

@@ -17,6 +17,7 @@ class ScanFetcher {
     bool is_stream = false;
     Duration timeout{};
     std::string encoded_query;
+    const WindowState* window = nullptr;  // Set if the scan reads only changes.
   };
 
   // `on_change` runs after each reply, and must not destroy the fetcher.

@@ -5,9 +5,11 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "client/changes/shard_filter.h"
 #include "client/scan/decode_batch.h"
 #include "client/scan/fetcher.h"
 #include "client/scan/merger.h"
+#include "client/scan/scan_extension.h"
 #include "protocol/query_coding.h"
 #include "rpstore/limits.h"
 
@@ -59,8 +61,10 @@ class ScanOperation final : public Operation {
  public:
   // Without `consume`, the records are collected and passed to `done`.
   ScanOperation(Context& context, ScanOptions options, TimePoint start_time,
-                ClientCore::BatchConsumer consume, Callback<ScanOutcome> done)
+                ClientCore::BatchConsumer consume, Callback<ScanOutcome> done,
+                std::shared_ptr<ScanExtension> extension = nullptr)
       : Operation(context),
+        extension_(std::move(extension)),
         start_time_(start_time),
         order_{options.reverse},
         has_limit_(options.limit.has_value()),
@@ -124,11 +128,13 @@ class ScanOperation final : public Operation {
 
   ScanCoverage MakeCoverage() const {
     const RouteFilter* filter = GetRouteFilter();
-    if (filter == nullptr) {
+    const bool has_own_ranges = extension_ && !extension_->ranges.empty();
+    if (filter == nullptr && !has_own_ranges) {
       return {is_point_read_ ? KeyRegion::ForKey(range_.low) : KeyRegion{range_}, order_};
     }
     ScanCoverage coverage({}, order_);
-    for (const KeyRange& range : filter->ranges()) coverage.AddRegion({range.Intersect(range_)});
+    for (const KeyRange& range : has_own_ranges ? extension_->ranges : filter->ranges())
+      coverage.AddRegion({range.Intersect(range_)});
     return coverage;
   }
 
@@ -145,6 +151,27 @@ class ScanOperation final : public Operation {
     coverage_.MarkDecoded(segment, {});
     ScheduleAdvance();
     return true;
+  }
+
+  // The same for the routes of other shards.
+  bool SkipForeignRoute(const ScanSegment& segment) {
+    if (!extension_) return false;
+    const auto route_end = FindForeignRouteEnd(segment.region.range.low, extension_->shard);
+    if (!route_end) return false;
+    context_.runtime.HitProbe("client.foreign_route_skipped");
+    coverage_.SplitAt(segment, *route_end);
+    coverage_.MarkDecoded(segment, {});
+    ScheduleAdvance();
+    return true;
+  }
+
+  // Returns null unless the scan reads only changes.
+  WindowState* GetWindowState() const { return extension_ ? extension_->window.get() : nullptr; }
+
+  bool HasBatch() const {
+    const WindowState* window = GetWindowState();
+    return merger_.HasUnassembledRecords() || (window != nullptr && !is_consumer_busy_ &&
+                                               !IsComplete() && window->IsBatchDue(GetFrontier()));
   }
 
   void ResetDeadline() { deadline_ = context_.runtime.Now() + timeout_; }
@@ -187,7 +214,7 @@ class ScanOperation final : public Operation {
       AssembleResultEarly();
       wake_time_ = std::min(wake_time_, fetcher_.GetNextHedgeTime());
     }
-    const bool delivers_batch = consume_ && merger_.HasUnassembledRecords();
+    const bool delivers_batch = consume_ && HasBatch();
     is_consumer_busy_ |= delivers_batch;
     local_phase_ = GetLocalPhase();
     if (!is_consumer_busy_) {
@@ -240,7 +267,8 @@ class ScanOperation final : public Operation {
       if (segment->state == State::kReceived) {
         received.push_back(segment);
       } else if (buffered_bytes < kMaxBufferedWindows * window_bytes || IsAtFrontier(*segment)) {
-        if (!SkipUnselectedTimes(*segment)) fetcher_.PlanSegment(*segment, deadline_);
+        if (!SkipForeignRoute(*segment) && !SkipUnselectedTimes(*segment))
+          fetcher_.PlanSegment(*segment, deadline_);
       }
     }
     if (consume_) {
@@ -363,6 +391,7 @@ class ScanOperation final : public Operation {
     if (local_phase_ != nullptr)
       stats_.timeline().AttributeUntil(context_.runtime.Now(), &ScanPhases::decode);
     batch.stats = GetStats();
+    if (extension_) extension_->frontier = coverage_.empty() ? GetEndKey() : GetFrontier();
     consume_(std::move(batch), guard_.Wrap([this](bool should_continue) {
       // The consumer may still be on the stack.
       context_.runtime.Defer(guard_.Wrap([this, should_continue] {
@@ -425,7 +454,7 @@ class ScanOperation final : public Operation {
       outcome.end.resume = GetResumeOptions();
     }
     outcome.result.stats = outcome.end.stats = GetStats();
-    if (!is_point_read_)
+    if (!is_point_read_ && !extension_)
       context_.reads.reporter.RecordScan(range_, status.code(), outcome.end.stats);
     if (!status.ok()) {
       outcome.end.status = MakeStatus(status.code(), "{}; {}", status.message(),
@@ -434,6 +463,7 @@ class ScanOperation final : public Operation {
     Finish(done_, std::move(outcome));
   }
 
+  const std::shared_ptr<ScanExtension> extension_;  // May be null.
   const TimePoint start_time_;
   const ScanOrder order_;
   const bool has_limit_;
@@ -452,13 +482,13 @@ class ScanOperation final : public Operation {
   // frontier.
   ScanMerger merger_;
   ScanStatsCollector stats_{start_time_};
-  ScanReplyHandler replies_{context_, coverage_, stats_, has_limit_};
+  ScanReplyHandler replies_{context_, coverage_, stats_, has_limit_, GetWindowState()};
   ScanFetcher fetcher_{context_,
                        coverage_,
                        replies_,
                        stats_,
                        {has_limit_, is_point_read_, consume_ != nullptr, timeout_,
-                        GetQuery() != nullptr ? EncodeQuery(*GetQuery()) : ""},
+                        GetQuery() != nullptr ? EncodeQuery(*GetQuery()) : "", GetWindowState()},
                        [this] { ScheduleAdvance(); }};
   std::list<ReadBudget::Reservation> decode_reservations_;  // Of the pending jobs.
   CallbackGuard decode_guard_;
@@ -499,10 +529,12 @@ void StartScan(Context& context, ScanOptions options, TimePoint start_time,
 }
 
 void StartScanStream(Context& context, ScanOptions options, TimePoint start_time,
-                     ClientCore::BatchConsumer consume, Callback<ScanEnd> done) {
+                     ClientCore::BatchConsumer consume, Callback<ScanEnd> done,
+                     std::shared_ptr<ScanExtension> extension) {
   context.StartOperation(std::make_unique<ScanOperation>(
       context, std::move(options), start_time, std::move(consume),
-      [done = std::move(done)](ScanOutcome outcome) mutable { done(std::move(outcome.end)); }));
+      [done = std::move(done)](ScanOutcome outcome) mutable { done(std::move(outcome.end)); },
+      std::move(extension)));
 }
 
 }  // namespace client

@@ -5,6 +5,8 @@
 
 namespace rpstore::client {
 
+struct ScanExtension;
+
 // Returns a range with the same valid keys as [from, to), whose bounds are valid keys, the empty
 // string or GetEndKey().
 KeyRange NormalizeRange(std::string from, std::optional<std::string> to);
@@ -13,6 +15,7 @@ KeyRange NormalizeRange(std::string from, std::optional<std::string> to);
 void StartScan(Context& context, ScanOptions options, TimePoint start_time,
                Callback<Result<ScanResult>> done);
 void StartScanStream(Context& context, ScanOptions options, TimePoint start_time,
-                     ClientCore::BatchConsumer consume, Callback<ScanEnd> done);
+                     ClientCore::BatchConsumer consume, Callback<ScanEnd> done,
+                     std::shared_ptr<ScanExtension> extension = nullptr);
 
 }  // namespace rpstore::client

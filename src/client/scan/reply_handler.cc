@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/planted_bug.h"
+#include "client/changes/window_state.h"
 #include "protocol/frame.h"
 #include "routing/wire_conversion.h"
 
@@ -76,6 +77,10 @@ Result<bool> ScanReplyHandler::AcceptPieces(const PlannedRequest& request,
   bool made_progress = false;
   for (int index = 0; index < reply.pieces_size(); ++index) {
     if (reply.pieces(index).code() != 0) continue;
+    if (window_ != nullptr) {
+      if (Status status = window_->AddPiece(reply.pieces(index)); !status.ok())
+        return MakeError(std::move(status));
+    }
     if (coverage_.AcceptPiece((*pieces)[index])) {
       stats_.CountPiece(reply.pieces(index));
       made_progress = true;

@@ -6,13 +6,20 @@
 
 namespace rpstore::client {
 
+class WindowState;
+
 // Applies the outcomes of one scan's requests to its coverage: accepts the pieces, and queues again
 // whatever was refused, left out, overdue or corrupt, with the history for its next attempt.
 class ScanReplyHandler {
  public:
+  // `window` is null unless the scan reads only changes.
   ScanReplyHandler(Context& context, ScanCoverage& coverage, ScanStatsCollector& stats,
-                   bool has_limit)
-      : context_(context), coverage_(coverage), stats_(stats), has_limit_(has_limit) {}
+                   bool has_limit, WindowState* window)
+      : context_(context),
+        coverage_(coverage),
+        stats_(stats),
+        has_limit_(has_limit),
+        window_(window) {}
 
   // The pieces and cut keys of a request that was hedged are still used.
   void HandleReply(const PlannedRequest& request, const wire::ScanReply& reply,
@@ -52,6 +59,7 @@ class ScanReplyHandler {
   ScanCoverage& coverage_;
   ScanStatsCollector& stats_;
   const bool has_limit_;
+  WindowState* const window_;
   Status fatal_error_;
   TimePoint next_over_budget_retry_time_;
   Status last_error_;

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/commit_time.h"
+#include "base/ids.h"
+#include "rpstore/status.h"
+
+namespace rpstore::client {
+
+// The content of ChangeOptions::cursor. See docs/changes.md for its format.
+struct ChangeCursor {
+  ClusterId cluster_id{};  // Zero until a node has answered.
+  std::uint64_t selection_hash = 0;
+  CommitTime min_commit_time = 0;  // Of the current window.
+  // Set inside a window: the first undelivered key, and the lowest clock of the pieces so far.
+  std::optional<std::string> resume_key;
+  CommitTime lowest_clock = 0;  // Zero before the first piece.
+
+  bool operator==(const ChangeCursor&) const = default;
+};
+
+std::string EncodeCursor(const ChangeCursor& cursor);
+// Returns kInvalidArgument unless `text` is a result of EncodeCursor.
+Result<ChangeCursor> DecodeCursor(std::string_view text);
+
+}  // namespace rpstore::client

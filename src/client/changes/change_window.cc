@@ -1,0 +1,263 @@
+#include "client/changes/change_window.h"
+
+#include <algorithm>
+#include <span>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "base/planted_bug.h"
+#include "client/changes/shard_filter.h"
+#include "client/scan/operation.h"
+#include "client/scan/route_filter.h"
+#include "client/scan/scan_extension.h"
+#include "format/byte_coding.h"
+
+namespace rpstore::client {
+namespace {
+
+void AppendRange(std::string& output, const KeyRange& range) {
+  format::AppendSizedBytes(output, range.low);
+  format::AppendSizedBytes(output, range.high);
+}
+
+// Two spellings of a list of routes have one hash.
+Result<std::uint64_t> HashSelection(const ChangeOptions& options, const KeyRange& range) {
+  std::string bytes;
+  AppendRange(bytes, range);
+  format::AppendVarint(bytes, options.shard.number);
+  format::AppendVarint(bytes, options.shard.count);
+  if (options.routes) {
+    const Result<RouteFilter> filter = RouteFilter::Create(*options.routes);
+    if (!filter) return MakeError(filter.error());
+    format::AppendVarint(bytes, options.routes->routes.index());
+    for (const std::optional<Timestamp>& time : {options.routes->since, options.routes->until}) {
+      format::AppendVarint(bytes, time ? time->time_since_epoch().count() + 1 : 0);
+    }
+    for (const KeyRange& part : filter->ranges()) AppendRange(bytes, part);
+  }
+  return ComputeChecksum(bytes);
+}
+
+std::vector<KeyInterval> ClipToIntervals(const std::vector<KeyRange>& ranges,
+                                         const KeyRange& bounds) {
+  std::vector<KeyInterval> intervals;
+  for (const KeyRange& range : ranges) {
+    KeyRange part = range.Intersect(bounds);
+    if (part.empty()) continue;
+    intervals.push_back({std::move(part.low)});
+    if (part.high != GetEndKey()) intervals.back().to = std::move(part.high);
+  }
+  return intervals;
+}
+
+// Removes the records of `ranges`, which are ascending and disjoint.
+void RemoveRecords(const std::vector<KeyRange>& ranges, std::vector<Record>& records) {
+  std::erase_if(records, [&](const Record& record) {
+    const auto range = std::ranges::partition_point(
+        ranges, [&](const KeyRange& candidate) { return candidate.high <= record.key; });
+    return range != ranges.end() && range->low <= record.key;
+  });
+}
+
+// One window. It scans the changed records, in *spans* that end at that scan's frontier. If a piece
+// has named removals in a span, an ordinary scan rereads those intervals in all hash slots, and its
+// records replace the changed ones there. A span is delivered in as many batches as that scan has.
+class ChangeWindow final : public Operation {
+ public:
+  ChangeWindow(Context& context, ChangeOptions options, TimePoint start_time,
+               ClientCore::ChangeConsumer consume, Callback<ChangeEnd> done)
+      : Operation(context),
+        options_(std::move(options)),
+        range_(NormalizeRange(options_.from, options_.to)),
+        start_time_(start_time),
+        consume_(std::move(consume)),
+        done_(std::move(done)),
+        end_{.cursor = options_.cursor} {}
+
+ private:
+  void Start() override {
+    const Result<ChangeCursor> cursor = ParseCursor();
+    if (!cursor) return EndWindow(cursor.error());
+    end_.was_resumed = cursor->resume_key.has_value();
+    position_ = std::max(range_.low, cursor->resume_key.value_or(""));
+    state_ = std::make_shared<WindowState>(*cursor, !options_.cursor.empty(), start_time_);
+    const auto scan =
+        std::make_shared<ScanExtension>(ScanExtension{.shard = options_.shard, .window = state_});
+    StartScanStream(context_, MakeScanOptions({position_, range_.high}), start_time_,
+                    guard_.Wrap([this, scan](ScanResult batch, Callback<bool> resume) {
+                      resume_changes_ = std::move(resume);
+                      StartSpan(std::move(batch), scan->frontier);
+                    }),
+                    guard_.Wrap([this](ScanEnd end) { OnChangesEnded(std::move(end)); }), scan);
+  }
+
+  Result<ChangeCursor> ParseCursor() const {
+    if (Status status = ValidateShard(options_.shard); !status.ok()) return MakeError(status);
+    const Result<std::uint64_t> hash = HashSelection(options_, range_);
+    if (!hash) return MakeError(hash.error());
+    if (options_.cursor.empty()) return ChangeCursor{.selection_hash = *hash};
+    Result<ChangeCursor> cursor = DecodeCursor(options_.cursor);
+    if (!cursor || cursor->selection_hash == *hash) return cursor;
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the cursor belongs to another range, list of routes, time range or shard");
+  }
+
+  ScanOptions MakeScanOptions(const KeyRange& range) const {
+    return {.from = range.low,
+            .to = range.high,
+            .timeout = options_.timeout,
+            .stop_token = options_.stop_token,
+            .routes = options_.routes};
+  }
+
+  void OnChangesEnded(ScanEnd end) {
+    end_.stats = std::move(end.stats);
+    if (is_stopped_) return EndWindow(end_.status);
+    if (end.status.ok()) return StartSpan({}, range_.high);
+    if (end.resume && end.resume->from > position_ && !state_->HasRemovalBefore(end.resume->from)) {
+      position_ = end.resume->from;
+      end_.cursor = MakeCursor();
+    }
+    EndWindow(end.status);
+  }
+
+  void StartSpan(ScanResult changes, const std::string& frontier) {
+    changes_ = std::move(changes);
+    delivered_count_ = 0;
+    span_end_ = std::min(frontier, range_.high);
+    RemoveOtherShards(changes_.records);
+    removals_ = state_->TakeRemovals({position_, span_end_});
+    std::vector<KeyRange> replaced;
+    for (std::vector<KeyRange>* ranges : {&removals_.erased, &removals_.lost}) {
+      std::erase_if(*ranges, [this](const KeyRange& range) {
+        return FindForeignRouteEnd(range.low, options_.shard) >= range.high;
+      });
+      replaced.insert(replaced.end(), ranges->begin(), ranges->end());
+    }
+    if (replaced.empty() || IsBugPlanted("window_skips_reread")) return FinishSpan();
+    std::ranges::sort(replaced, {}, &KeyRange::low);
+    RemoveRecords(replaced, changes_.records);
+    RereadRanges(std::move(replaced));
+  }
+
+  void RereadRanges(std::vector<KeyRange> ranges) {
+    context_.runtime.HitProbe("changes.removals_reread");
+    ScanOptions options = MakeScanOptions({ranges.front().low, ranges.back().high});
+    const auto scan =
+        std::make_shared<ScanExtension>(ScanExtension{std::move(ranges), options_.shard});
+    auto deliver = [this, scan](ScanResult current, Callback<bool> resume) {
+      RemoveOtherShards(current.records);
+      DeliverBatch(std::move(current), std::min(scan->frontier, span_end_), std::move(resume));
+    };
+    auto finish = [this](const ScanEnd& end) {
+      if (end.status.ok() && !is_stopped_) return FinishSpan();
+      end_.status = end.status;
+      is_stopped_ = true;
+      ContinueAfterSpan();
+    };
+    StartScanStream(context_, std::move(options), context_.runtime.Now(),
+                    guard_.Wrap(std::move(deliver)), guard_.Wrap(std::move(finish)), scan);
+  }
+
+  void FinishSpan() {
+    DeliverBatch({}, span_end_, [this](bool /*should_continue*/) { ContinueAfterSpan(); });
+  }
+
+  void ContinueAfterSpan() {
+    changes_ = {};
+    if (!resume_changes_) return EndWindow(end_.status);
+    std::exchange(resume_changes_, nullptr)(!is_stopped_);
+  }
+
+  void RemoveOtherShards(std::vector<Record>& records) const {
+    if (options_.shard.count == 1) return;
+    std::erase_if(records, [this](const Record& record) {
+      return !IsKeyInShard(record.key, options_.shard);
+    });
+  }
+
+  // Delivers the span up to `end_key`. `current` has the reread records of that part.
+  void DeliverBatch(ScanResult current, std::string end_key, Callback<bool> resume) {
+    // A consumer that crashes after its first batch has a copy, and must be told of removals.
+    if (options_.cursor.empty() && !has_delivered_ &&
+        !(current.records.empty() && changes_.records.empty())) {
+      end_.cursor = MakeCursor();
+      return PassToConsumer({.cursor = end_.cursor},
+                            [this, current = std::move(current), end_key = std::move(end_key),
+                             resume = std::move(resume)](bool should_continue) mutable {
+                              if (!should_continue) return resume(false);
+                              DeliverBatch(std::move(current), end_key, std::move(resume));
+                            });
+    }
+    ChangeBatch batch = AssembleBatch(std::move(current), {position_, end_key});
+    position_ = std::move(end_key);
+    batch.cursor = end_.cursor = MakeCursor();
+    if (batch.records.empty() && batch.erased.empty() && batch.lost.empty()) return resume(true);
+    PassToConsumer(std::move(batch), std::move(resume));
+  }
+
+  ChangeBatch AssembleBatch(ScanResult current, const KeyRange& bounds) {
+    ChangeBatch batch{.erased = ClipToIntervals(removals_.erased, bounds),
+                      .lost = ClipToIntervals(removals_.lost, bounds),
+                      .buffers = std::move(current.buffers)};
+    const auto rest = std::span(changes_.records).subspan(delivered_count_);
+    const auto end = std::ranges::lower_bound(rest, bounds.high, {}, &Record::key);
+    delivered_count_ += end - rest.begin();
+    batch.records.reserve(current.records.size() + (end - rest.begin()));
+    std::ranges::merge(std::span(rest.begin(), end), current.records,
+                       std::back_inserter(batch.records), {}, &Record::key, &Record::key);
+    batch.buffers.insert(batch.buffers.end(), changes_.buffers.begin(), changes_.buffers.end());
+    return batch;
+  }
+
+  void PassToConsumer(ChangeBatch batch, Callback<bool> resume) {
+    has_delivered_ = true;
+    consume_(std::move(batch),
+             guard_.Wrap([this, resume = std::move(resume)](bool should_continue) mutable {
+               // The consumer may still be on the stack.
+               context_.runtime.Defer(
+                   guard_.Wrap([this, should_continue, resume = std::move(resume)]() mutable {
+                     is_stopped_ = !should_continue;
+                     resume(should_continue);
+                   }));
+             }));
+  }
+
+  std::string MakeCursor() const {
+    return EncodeCursor(position_ >= range_.high ? state_->GetNextCursor()
+                                                 : state_->GetResumeCursor(position_));
+  }
+
+  void EndWindow(Status status) {
+    end_.status = std::move(status);
+    Finish(done_, std::move(end_));
+  }
+
+  const ChangeOptions options_;
+  const KeyRange range_;
+  const TimePoint start_time_;
+  ClientCore::ChangeConsumer consume_;
+  Callback<ChangeEnd> done_;
+  ChangeEnd end_;
+  std::shared_ptr<WindowState> state_;
+  std::string position_;  // Every change before this key has been delivered.
+  bool has_delivered_ = false;
+  bool is_stopped_ = false;  // By the consumer, or by `end_.status`.
+
+  // The current span, which starts at or before `position_`.
+  std::string span_end_;
+  ScanResult changes_;
+  std::size_t delivered_count_ = 0;  // Of `changes_`.
+  WindowState::Removals removals_;
+  Callback<bool> resume_changes_;  // Not set in the span that follows the scan's end.
+};
+
+}  // namespace
+
+void StartChangeWindow(Context& context, ChangeOptions options, TimePoint start_time,
+                       ClientCore::ChangeConsumer consume, Callback<ChangeEnd> done) {
+  context.StartOperation(std::make_unique<ChangeWindow>(context, std::move(options), start_time,
+                                                        std::move(consume), std::move(done)));
+}
+
+}  // namespace rpstore::client

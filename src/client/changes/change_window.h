@@ -1,0 +1,12 @@
+#pragma once
+
+#include "client/client_core.h"
+#include "client/context.h"
+
+namespace rpstore::client {
+
+// Implements ClientCore::ReadChanges.
+void StartChangeWindow(Context& context, ChangeOptions options, TimePoint start_time,
+                       ClientCore::ChangeConsumer consume, Callback<ChangeEnd> done);
+
+}  // namespace rpstore::client

@@ -1,0 +1,27 @@
+#include "client/changes/shard_filter.h"
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "client/scan/route_filter.h"
+
+namespace rpstore::client {
+
+Status ValidateShard(Shard shard) {
+  if (shard.number >= 1 && shard.number <= shard.count) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument,
+                    "the shard is {}/{}; its number must be from 1 to the count", shard.number,
+                    shard.count);
+}
+
+bool IsKeyInShard(std::string_view key, Shard shard) {
+  if (shard.count == 1) return true;
+  const std::string_view route = GetRoute(key);
+  return ComputeChecksum(route.empty() ? key : route) % shard.count + 1 == shard.number;
+}
+
+std::optional<std::string> FindForeignRouteEnd(std::string_view bound, Shard shard) {
+  if (IsKeyInShard(bound, shard) || GetRoute(bound).empty()) return std::nullopt;
+  return GetRouteRange(GetRoute(bound)).high;
+}
+
+}  // namespace rpstore::client

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "rpstore/changes.h"
+
+namespace rpstore::client {
+
+// Returns kInvalidArgument unless 1 <= number <= count.
+Status ValidateShard(Shard shard);
+// Saved cursors depend on this function, so it can never change.
+bool IsKeyInShard(std::string_view key, Shard shard);
+// If `bound` lies in a route of another shard, returns the end of that route's keys.
+std::optional<std::string> FindForeignRouteEnd(std::string_view bound, Shard shard);
+
+}  // namespace rpstore::client

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/changes/change_cursor.h"
+#include "protocol/client.pb.h"
+#include "routing/coverage_set.h"
+#include "runtime/runtime.h"
+
+namespace rpstore::client {
+
+// What the pieces of one change window have reported beside their records.
+class WindowState {
+ public:
+  // Ascending and disjoint, also from each other.
+  struct Removals {
+    std::vector<KeyRange> erased;
+    std::vector<KeyRange> lost;
+  };
+
+  // Without `has_copy`, the consumer has no record that a removal could concern.
+  WindowState(const ChangeCursor& cursor, bool has_copy, TimePoint start_time)
+      : cursor_(cursor), has_copy_(has_copy), start_time_(start_time) {}
+
+  void FillRequest(TimePoint now, wire::WindowRequest& request) const;
+  // Call it for each piece that may cover a key. An error ends the window.
+  Status AddPiece(const wire::ScanPiece& piece);
+
+  bool HasRemovalBefore(const std::string& bound) const;
+  // Whether the removals before `frontier` should be delivered although no record is ready.
+  bool IsBatchDue(const std::string& frontier) const;
+  // Returns the removals in `range`, and forgets all up to its end.
+  Removals TakeRemovals(const KeyRange& range);
+
+  ChangeCursor GetResumeCursor(std::string resume_key) const;
+  // Requires that the pieces have covered the whole selection.
+  ChangeCursor GetNextCursor() const;
+
+ private:
+  ChangeCursor cursor_;
+  const bool has_copy_;
+  const TimePoint start_time_;
+  CoverageSet erased_;
+  CoverageSet lost_;
+  std::size_t added_bytes_ = 0;  // Of removals, since the last TakeRemovals.
+};
+
+}  // namespace rpstore::client
