@@ -1,5 +1,7 @@
 #include "client/call_queue.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <iterator>
 #include <utility>
@@ -95,6 +97,44 @@ bool CallQueue::TakeCalls(std::size_t max_count) {
   return true;
 }
 
+void CallQueue::StartCall(Call& call) {
+  ++started_call_count_;
+  call.completion.receiver->StartCall(ConvertToBatch(std::move(call.mutations)), call.call_time,
+                                      call.caller_deadline, std::move(call.completion.done));
+}
+
+// All calls of a receiver are in one batch, so that they still share requests.
+void CallQueue::StartCallsInBatches() {
+  absl::flat_hash_map<const Receiver*, std::uint32_t> receiver_indexes(running_calls_.size());
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> order;  // Batch index, call index.
+  order.reserve(running_calls_.size());
+  for (const Call& call : running_calls_) {
+    const auto entry =
+        receiver_indexes.try_emplace(call.completion.receiver, receiver_indexes.size()).first;
+    order.emplace_back(entry->second / kReceiversPerBatch, order.size());
+  }
+  if (!std::ranges::is_sorted(order)) std::ranges::sort(order);
+  std::uint32_t current_batch_index = 0;
+  for (const auto& [batch_index, call_index] : order) {
+    if (std::exchange(current_batch_index, batch_index) != batch_index) finish_batch_();
+    StartCall(running_calls_[call_index]);
+  }
+}
+
+void CallQueue::StartCallsEarly() {
+  std::unique_lock lock(mutex_);
+  if (iterations_.size() > 1 || iteration_duration_ > Duration{} ||
+      iterations_.front().size() > 2 * kReceiversPerBatch ||
+      started_call_count_ >= kMaxUnpacedCalls) {
+    return;
+  }
+  TakeCalls(SIZE_MAX);
+  lock.unlock();
+  previous_call_count_ += running_calls_.size();
+  for (Call& call : running_calls_) StartCall(call);
+  running_calls_.clear();
+}
+
 void CallQueue::RunIteration() {
   std::unique_lock lock(mutex_);
   const TimePoint now = runtime_.Now();
@@ -110,10 +150,11 @@ void CallQueue::RunIteration() {
   iteration_duration_ = has_backlog ? elapsed : Duration{};
   lock.unlock();
   if (has_backlog && !is_paced) runtime_.Post([this] { RunIteration(); });
-  started_call_count_ += running_calls_.size();
-  for (auto& [completion, mutations, call_time, caller_deadline, refusal_time] : running_calls_) {
-    completion.receiver->StartCall(ConvertToBatch(std::move(mutations)), call_time, caller_deadline,
-                                   std::move(completion.done));
+  // The pacing delay must not include the time to send.
+  if (is_paced || running_calls_.size() <= kReceiversPerBatch) {
+    for (Call& call : running_calls_) StartCall(call);
+  } else {
+    StartCallsInBatches();
   }
   running_calls_.clear();
   if (is_paced) {

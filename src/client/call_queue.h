@@ -37,6 +37,9 @@ class CallQueue {
   static constexpr Duration kMaxFullIterationTime = std::chrono::milliseconds(500);
   // Such a thread refuses the calls that have waited for this many times their `max_delay`.
   static constexpr int kMaxDelaysBeforeRefusal = 2;
+  // The state of this many receivers fits the processor's second-level cache. So their requests are
+  // sent before the calls of further receivers start.
+  static constexpr std::size_t kReceiversPerBatch = 16;
 
   // A single mutation has its own form, so that no vector is allocated on one thread and freed on
   // another.
@@ -52,14 +55,21 @@ class CallQueue {
     virtual void RefuseCall(std::size_t mutation_count, Done done) = 0;
   };
 
-  // The loop must have stopped before the queue is destroyed.
-  explicit CallQueue(Runtime& runtime) : runtime_(runtime) {}
+  // The loop must have stopped before the queue is destroyed. `finish_batch` sends the requests of
+  // the calls that have started.
+  explicit CallQueue(
+      Runtime& runtime, Task finish_batch = [] {})
+      : runtime_(runtime), finish_batch_(std::move(finish_batch)) {}
 
-  // Calls start in submission order. One is refused in the next iteration instead if, at the loop's
-  // current rate, the calls before it take over `max_delay`, or if kMaxPendingMutations are
-  // pending.
+  // The calls of one receiver start in submission order. One is refused in the next iteration
+  // instead if, at the loop's current rate, the calls before it take over `max_delay`, or if
+  // kMaxPendingMutations are pending.
   void PushCall(Receiver& receiver, Mutations mutations, Done done, Duration max_delay,
                 TimePoint caller_deadline = TimePoint::max());
+  // Starts the queued calls now if they are few and admission has no reason to delay them. Calls
+  // that completions have just submitted then find their clients' state in the processor's cache.
+  // Must run on the loop.
+  void StartCallsEarly();
   // Ends a call that Receiver::StartCall has received. Must run on the loop.
   void FinishCall(std::size_t mutation_count);
   bool IsNearlyFull() const { return pending_mutation_count_ >= kMaxPendingMutations / 8 * 7; }
@@ -86,8 +96,11 @@ class CallQueue {
   void RefuseOverdueCalls(TimePoint now);
   bool TakeCalls(std::size_t max_count);
   void RunIteration();
+  void StartCall(Call& call);
+  void StartCallsInBatches();
 
   Runtime& runtime_;
+  Task finish_batch_;
   // These five are confined to the loop.
   std::size_t previous_call_count_ = 0;
   bool was_limited_ = false;  // The previous iteration has left calls because of its time.

@@ -28,7 +28,7 @@ constexpr std::size_t kMinReadBudgetBytes = std::size_t{1} << 20;
 class EventLoopThread final : public IoThread {
  public:
   explicit EventLoopThread(std::unique_ptr<EventLoop> loop)
-      : loop_(std::move(loop)), thread_([this] { loop_->Run(); }) {}
+      : loop_(std::move(loop)), thread_([this] { RunLoop(); }) {}
 
   ~EventLoopThread() override {
     loop_->Stop();
@@ -43,9 +43,20 @@ class EventLoopThread final : public IoThread {
   bool IsCurrentThread() const { return thread_.get_id() == std::this_thread::get_id(); }
 
  private:
+  // A thread may serve thousands of clients. If each step of a write waited for the same step of
+  // all others, it would find its state evicted from the processor's cache.
+  void RunLoop() {
+    loop_->SetReadBatchHandler([this] {
+      loop_->RunDeferredTasks();
+      write_calls_.StartCallsEarly();
+      loop_->RunDeferredTasks();
+    });
+    loop_->Run();
+  }
+
   const pid_t process_id_ = getpid();
   std::unique_ptr<EventLoop> loop_;
-  client::CallQueue write_calls_{*loop_};
+  client::CallQueue write_calls_{*loop_, [this] { loop_->RunDeferredTasks(); }};
   std::thread thread_;
 };
 

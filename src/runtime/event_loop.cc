@@ -13,6 +13,7 @@
 
 #include "base/error.h"
 #include "base/logger.h"
+#include "runtime/allocation_cache.h"
 #include "runtime/cpu_sampler.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/reactor.h"
@@ -54,6 +55,7 @@ class AsioEventLoop final : public EventLoop {
   }
 
   void Run() override {
+    AllocationCache allocation_cache;
     const auto work_guard = boost::asio::make_work_guard(reactor_.get_executor());
     reactor_.restart();
     reactor_.run();
@@ -70,6 +72,11 @@ class AsioEventLoop final : public EventLoop {
     termination_handler_ = std::move(handler);
     signals_.emplace(reactor_.get_executor(), SIGTERM, SIGINT);
     WaitForSignal();
+  }
+
+  void RunDeferredTasks() override { reactor_.RunDeferredTasks(); }
+  void SetReadBatchHandler(Task handler) override {
+    reactor_.set_read_batch_handler(std::move(handler));
   }
 
   TimePoint Now() const override { return std::chrono::steady_clock::now(); }

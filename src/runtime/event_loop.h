@@ -45,6 +45,12 @@ class EventLoop : public Runtime {
   virtual void Stop() = 0;
   // Runs `handler` on the loop at every SIGTERM or SIGINT.
   virtual void SetTerminationHandler(Task handler) = 0;
+
+  // Runs the deferred tasks and flushes the connections now, while their state is still in the
+  // processor's cache. Must not be called from a deferred task or a connection's callback.
+  virtual void RunDeferredTasks() = 0;
+  // Runs `handler` after every few socket reads of one iteration. It may call RunDeferredTasks.
+  virtual void SetReadBatchHandler(Task handler) = 0;
 };
 
 }  // namespace rpstore

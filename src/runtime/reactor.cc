@@ -83,11 +83,15 @@ void Reactor::ScheduleFinish() {
   boost::asio::post(get_executor(), [this] { FinishIteration(); });
 }
 
-void Reactor::FinishIteration() {
+void Reactor::RunDeferredTasks() {
   do {
     RunAndClear(deferred_tasks_);
     RunAndClear(flush_tasks_);
   } while (!deferred_tasks_.empty());
+}
+
+void Reactor::FinishIteration() {
+  RunDeferredTasks();
   finish_scheduled_ = false;
   if (next_iteration_time_) std::this_thread::sleep_until(*std::exchange(next_iteration_time_, {}));
 }

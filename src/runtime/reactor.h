@@ -25,6 +25,12 @@ class Reactor : public boost::asio::io_context {
   void DelayNextIteration(TimePoint start_time);
   void CancelIterationDelay() { next_iteration_time_.reset(); }
   void FinishIteration();
+  // See the methods of EventLoop.
+  void RunDeferredTasks();
+  void set_read_batch_handler(Task handler) { read_batch_handler_ = std::move(handler); }
+  void FinishReadBatch() {
+    if (read_batch_handler_) read_batch_handler_();
+  }
   // A zero `period` makes a one-shot timer.
   std::unique_ptr<Timer> StartTimer(Duration delay, Duration period, Task task);
   // Destroys every pending task and handler. The reactor cannot run afterwards.
@@ -39,6 +45,7 @@ class Reactor : public boost::asio::io_context {
   const TimePoint creation_time_ = std::chrono::steady_clock::now();
   std::vector<Task> deferred_tasks_;
   std::vector<Task> flush_tasks_;
+  Task read_batch_handler_;
 };
 
 }  // namespace rpstore

@@ -23,6 +23,9 @@ constexpr std::size_t kEventsPerCall = 512;
 // The part of a socket that HandleReadable reads before it can prefetch the rest.
 constexpr std::size_t kPrefetchedSocketBytes = 4 * kCacheLineBytes;
 
+// The state that this many messages use fits the processor's second-level cache.
+constexpr std::size_t kReadsPerBatch = 16;
+
 // What the sockets of a class may read in one loop iteration. It is also their minimum share.
 struct ReadBudget {
   std::size_t read_count = 0;
@@ -189,13 +192,17 @@ std::size_t SocketPoller::ReadSockets(TrafficClass traffic_class) {
   for (; !unread.empty() && read_count < budget.read_count && byte_count < budget.byte_count;
        ++read_count) {
     Socket* socket = &unread.front();
+    if (const auto next = std::next(unread.begin()); next != unread.end())
+      PrefetchBytes(&*next, kPrefetchedSocketBytes);
     const ReadResult result = socket->HandleReadable();
     byte_count += result.byte_count;
     const bool was_removed = unread.empty() || &unread.front() != socket;
-    if (was_removed) continue;
-    unread.pop_front();
-    if (result.may_have_more || (socket->has_ended_ && result.byte_count > 0))
-      EnqueueSocket(*socket, socket->drained_time_);
+    if (!was_removed) {
+      unread.pop_front();
+      if (result.may_have_more || (socket->has_ended_ && result.byte_count > 0))
+        EnqueueSocket(*socket, socket->drained_time_);
+    }
+    if ((read_count + 1) % kReadsPerBatch == 0) reactor_.FinishReadBatch();
   }
   queue.splice(queue.begin(), unread);
   dispatch_bytes_ += byte_count;

@@ -132,6 +132,49 @@ TEST_F(CallQueueTest, CallsAreRefusedOnlyWhileTheBacklogExceedsTheirMaxDelay) {
   EXPECT_EQ(refused_count, 7 * kIterationCalls);
 }
 
+TEST_F(CallQueueTest, FewCallsStartEarlyButNeverABacklog) {
+  PushCalls(3);
+  queue.StartCallsEarly();
+  EXPECT_EQ(started_count, 3);
+  PushCalls(kIterationCalls + 1);
+  queue.StartCallsEarly();
+  EXPECT_EQ(started_count, 3);
+  world.RunFor(1s);
+  EXPECT_EQ(started_count, kIterationCalls + 4);
+}
+
+TEST_F(CallQueueTest, CallsDoNotStartEarlyWhileStartsArePaced) {
+  PushCalls(CallQueue::kMaxUnpacedCalls);
+  world.RunFor(1s);
+  PushCalls(1);
+  queue.StartCallsEarly();
+  EXPECT_EQ(started_count, CallQueue::kMaxUnpacedCalls);
+}
+
+TEST_F(CallQueueTest, CallsOfOneReceiverStartInOrderWithinOneBatch) {
+  struct RecordingReceiver final : CallQueue::Receiver {
+    void StartCall(std::vector<Mutation> mutations, TimePoint /*call_time*/,
+                   TimePoint /*caller_deadline*/, CallQueue::Done /*done*/) override {
+      events += mutations.front().key;
+    }
+    void RefuseCall(std::size_t /*mutation_count*/, CallQueue::Done /*done*/) override {}
+    std::string events;
+  };
+  std::vector<RecordingReceiver> receivers(3 * CallQueue::kReceiversPerBatch);
+  CallQueue batching_queue(runtime, [&] {
+    for (RecordingReceiver& receiver : receivers) receiver.events += '|';
+  });
+  for (const char* key : {"a", "b", "c"}) {
+    for (RecordingReceiver& receiver : receivers)
+      batching_queue.PushCall(receiver, Mutation{.key = key}, {}, /*max_delay=*/1s);
+  }
+  world.RunFor(1s);
+  const std::array expected_events = {"abc||", "|abc|", "||abc"};
+  for (std::size_t index = 0; index < receivers.size(); ++index) {
+    EXPECT_EQ(receivers[index].events, expected_events[index / CallQueue::kReceiversPerBatch]);
+  }
+}
+
 // Uses a real loop, because the simulated clock does not advance during a task.
 class CallQueuePacingTest : public testing::Test, private CallQueue::Receiver {
  protected:

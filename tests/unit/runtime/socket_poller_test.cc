@@ -73,6 +73,20 @@ TEST_F(SocketPollerTest, HigherPrioritiesOvertakeBacklog) {
   EXPECT_EQ(received_.find("ns"), first_count);
 }
 
+TEST_F(SocketPollerTest, ReadBatchHandlerRunsBetweenReadsAndMayRemoveUnreadSockets) {
+  constexpr std::size_t kSocketCount = 100;
+  while (sockets_.size() < kSocketCount) AddSocket(TrafficClass::kControl).SendFromPeer("r");
+  std::size_t handler_count = 0;
+  reactor_.set_read_batch_handler([&] {
+    EXPECT_LT(received_.size(), sockets_.size());
+    sockets_.pop_back();
+    ++handler_count;
+  });
+  while (received_.empty()) reactor_.run_one();
+  EXPECT_GT(handler_count, 1);
+  EXPECT_EQ(received_.size(), kSocketCount - handler_count);
+}
+
 TEST_F(SocketPollerTest, OneEventDeliversAllBytesAndTheEnd) {
   const PairedSocket& socket = AddSocket(TrafficClass::kControl);
   socket.SendFromPeer("abcde");
