@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/buffer_pool.h"
+#include "runtime/allocation_cache.h"
 
 #ifdef RPSTORE_MIMALLOC
 #include <mimalloc.h>
@@ -15,6 +16,7 @@ namespace {
 
 void ReleaseFreeMemory() {
   ReleaseIdleBuffers();
+  if (AllocationCache* cache = AllocationCache::GetCurrent()) cache->FreeAllBlocks();
 #ifdef RPSTORE_MIMALLOC
   mi_collect(/*force=*/true);
 #endif
