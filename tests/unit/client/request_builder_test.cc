@@ -21,14 +21,14 @@ TEST(RequestBuilderTest, CombinedRequestSpansTheFirstSendTimesOfAllParts) {
   RequestBuilder builder(runtime, *transport);
   std::vector<WritePart> parts = {MakePart("retried")};
   wire::WriteRequest first;
-  builder.MoveMutations(parts, first);
+  builder.MoveMutations(parts, /*encoder=*/nullptr, first);
   RequestBuilder::RestoreMutations(parts, first);
   parts.front().history.unanswered = true;
 
   world.RunFor(std::chrono::seconds(2));
   parts.push_back(MakePart("new"));
   wire::WriteRequest combined;
-  builder.MoveMutations(parts, combined);
+  builder.MoveMutations(parts, /*encoder=*/nullptr, combined);
   EXPECT_EQ(combined.first_send_time_us(), first.first_send_time_us());
   EXPECT_EQ(combined.first_send_span_us(), 2'000'000);
   EXPECT_EQ(combined.mutations(0).sequence(), first.mutations(0).sequence());
