@@ -1,8 +1,10 @@
 #include "format/commit_time_column.h"
 
 #include <algorithm>
+#include <optional>
 
 #include <absl/container/fixed_array.h>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "base/checksum.h"
 #include "base/error.h"
@@ -17,36 +19,58 @@ using ColumnChecksum = std::uint32_t;
 using TimeArray = absl::FixedArray<std::uint64_t, 512>;
 
 // A block starts with its own checksum.
-ColumnChecksum ComputeColumnChecksum(const Slice& block, std::string_view integers) {
+ColumnChecksum ComputeColumnChecksum(const Slice& block, std::string_view payload) {
   return static_cast<ColumnChecksum>(
-      ComputeChecksum(integers, format::LoadInteger<std::uint64_t>(block.data())));
+      ComputeChecksum(payload, format::LoadInteger<std::uint64_t>(block.data())));
 }
 
-// Overwrites `times`.
-Slice EncodeColumn(const Slice& block, std::span<std::uint64_t> times) {
-  if (std::ranges::all_of(times, [](CommitTime time) { return time == 0; })) return {};
+// `distinct_times` ascend. `indexes` has the position in them of each entry's time, and may be
+// empty if there is only one. Both are overwritten.
+Slice EncodeColumn(const Slice& block, std::span<std::uint64_t> distinct_times,
+                   std::span<std::uint64_t> indexes) {
+  if (distinct_times.back() == 0) return {};
   std::string column(sizeof(ColumnChecksum), '\0');
-  format::AppendIntegers(times, column);
+  format::AppendVarint(column, distinct_times.size());
+  format::AppendIntegers(distinct_times, column);
+  if (distinct_times.size() > 1) format::AppendIntegers(indexes, column);
   const ColumnChecksum checksum =
       ComputeColumnChecksum(block, std::string_view(column).substr(sizeof(ColumnChecksum)));
   std::memcpy(column.data(), &checksum, sizeof(checksum));
   return Slice(std::move(column));
 }
 
-// `times` has GetPaddedCount(entry_count) elements. Returns their upper bound.
+// Fills the first `entry_count` of `times`, which has GetPaddedCount(entry_count) elements, and
+// returns their upper bound. Returns nullopt if `payload` is malformed.
+std::optional<CommitTime> DecodePayload(std::string_view payload, std::size_t entry_count,
+                                        TimeArray& times) {
+  std::string padded(payload.size() + format::kKernelPaddingBytes, '\0');
+  format::ByteReader reader({padded.data(), payload.copy(padded.data(), payload.size())});
+  const auto read_integers = [&reader](std::size_t count, std::uint64_t limit, TimeArray& values) {
+    return format::ReadIntegers(reader, limit, {count, 0, count},
+                                *format::ListSupportedKernels().back(), values.data());
+  };
+  const std::uint64_t distinct_count = reader.ReadVarint();
+  if (distinct_count == 0 || distinct_count > entry_count) return std::nullopt;
+  TimeArray distinct_times(format::GetPaddedCount(distinct_count));
+  const auto bounds = read_integers(distinct_count, kMaxCommitTime + 1, distinct_times);
+  if (distinct_count == 1) {
+    times.fill(0);
+  } else if (!read_integers(entry_count, distinct_count, times)) {
+    return std::nullopt;
+  }
+  if (!bounds || !reader.IsConsumed()) return std::nullopt;
+  for (std::uint64_t& time : std::span(times).first(entry_count)) time = distinct_times[time];
+  return bounds->max;
+}
+
+// Verifies the checksum, and then works like DecodePayload.
 Result<CommitTime> DecodeColumn(const Slice& block, const Slice& column, std::size_t entry_count,
                                 TimeArray& times) {
   if (column.size() > sizeof(ColumnChecksum)) {
-    const std::string_view integers = column.view().substr(sizeof(ColumnChecksum));
-    std::string padded(integers.size() + format::kKernelPaddingBytes, '\0');
-    format::ByteReader reader({padded.data(), integers.copy(padded.data(), integers.size())});
-    const auto decoded =
-        format::ReadIntegers(reader, kMaxCommitTime + 1, {entry_count, 0, entry_count},
-                             *format::ListSupportedKernels().back(), times.data());
-    if (decoded && reader.IsConsumed() &&
-        format::LoadInteger<ColumnChecksum>(column.data()) ==
-            ComputeColumnChecksum(block, integers)) {
-      return decoded->max;
+    const std::string_view payload = column.view().substr(sizeof(ColumnChecksum));
+    if (format::LoadInteger<ColumnChecksum>(column.data()) ==
+        ComputeColumnChecksum(block, payload)) {
+      if (const auto max_time = DecodePayload(payload, entry_count, times)) return *max_time;
     }
   }
   return MakeError(StatusCode::kCorruption,
@@ -57,15 +81,31 @@ Result<CommitTime> DecodeColumn(const Slice& block, const Slice& column, std::si
 }  // namespace
 
 Slice EncodeCommitTimes(const Slice& block, std::span<const Entry> entries) {
+  if (entries.empty()) return {};
   TimeArray times(entries.size());
-  std::ranges::transform(entries, times.begin(),
-                         [](const Entry& entry) -> CommitTime { return entry.commit_time; });
-  return EncodeColumn(block, times);
+  auto end = times.begin();
+  for (const Entry& entry : entries) {
+    if (end == times.begin() || end[-1] != entry.commit_time) *end++ = entry.commit_time;
+  }
+  if (end - times.begin() == 1) return EncodeConstantCommitTimes(block, times.front());
+  boost::sort::pdqsort_branchless(times.begin(), end);
+  const std::span distinct_times(times.begin(), std::unique(times.begin(), end));
+  TimeArray indexes(entries.size());
+  std::size_t time_index = 0;
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    // Keys mostly arrive in order, so the time is usually the previous one or its successor.
+    const CommitTime time = entries[index].commit_time;
+    time_index += distinct_times[time_index] < time ? 1 : 0;
+    if (distinct_times[time_index] != time) {
+      time_index = std::ranges::lower_bound(distinct_times, time) - distinct_times.begin();
+    }
+    indexes[index] = time_index;
+  }
+  return EncodeColumn(block, distinct_times, indexes);
 }
 
 Slice EncodeConstantCommitTimes(const Slice& block, CommitTime time) {
-  // A constant integer column is the same for any number of rows.
-  return EncodeColumn(block, {&time, 1});
+  return EncodeColumn(block, {&time, 1}, {});
 }
 
 Status DecodeCommitTimes(const Slice& block, const Slice& column, std::span<Entry> entries) {

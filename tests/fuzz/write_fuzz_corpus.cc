@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "format/block_builder.h"
+#include "format/commit_time_column.h"
 #include "protocol/frame.h"
 #include "storage/bloom_filter.h"
 #include "storage/table/table_index.h"
@@ -30,7 +31,7 @@ void AddBlocks(Corpus& corpus) {
   std::vector<Entry> entries;
   for (const auto& [key, value] : records) {
     lines += fmt::format("{}={}\n", key, value);
-    entries.push_back({key, value});
+    entries.push_back({key, value, /*tombstone=*/false, 1'800'000'000'000 + entries.size() / 3});
     if (entries.size() == 9) corpus.emplace("column_encoder", lines);
   }
   corpus.emplace("column_encoder", lines);
@@ -39,7 +40,11 @@ void AddBlocks(Corpus& corpus) {
        {BlockCodec::kNone, BlockCodec::kLz4, BlockCodec::kZstd, BlockCodec::kColumns}) {
     const Slice block = EncodeBlock(entries, codec);
     corpus.emplace("block", block.view());
-    index.AddBlock(ParseBlockHeader(block.view()).value(), block.size());
+    const Slice column = EncodeCommitTimes(block, entries);
+    corpus.emplace("commit_time_column",
+                   static_cast<char>(entries.size() - 1) + std::string(column.view()));
+    index.AddBlock(ParseBlockHeader(block.view()).value(), block.size(), column.size(),
+                   entries.back().commit_time);
   }
   corpus.emplace("table_index", index.Serialize(storage::BuildFilter({}, 10), 0).view());
 }

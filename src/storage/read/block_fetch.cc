@@ -58,16 +58,18 @@ Status BlockFetch::Fetch(IoMode mode) {
     return {StatusCode::kUnavailable, "not encoded"};
   }
   for (const Part& part : parts_) {
-    if (mode == IoMode::kBlocking && part.run.blocks.empty()) {
+    if (mode == IoMode::kBlocking && !part.is_fetched) {
       part.contents->StartReadingBlocks(part.interval);
     }
   }
   for (Part& part : parts_) {
+    if (part.is_fetched) continue;
     if (part.contents->has_leaves()) {
       EncodeLeaves(part);
-    } else if (part.run.blocks.empty()) {
+    } else {
       RP_RETURN_IF_ERROR(ReadStoredBlocks(part, mode));
     }
+    part.is_fetched = true;
   }
   return {};
 }

@@ -45,6 +45,7 @@ class BlockFetch {
     std::vector<const ArenaRecord*> newer_records;
     std::vector<Slice> newer_blocks;
     std::vector<std::size_t> encoded_leaf_indexes;  // The leaves that this fetch encoded whole.
+    bool is_fetched = false;
   };
 
   void AddLeaf(const MemtableLeaf& leaf, Part& part);

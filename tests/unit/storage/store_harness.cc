@@ -85,7 +85,8 @@ Result<ReadResult> StoreHarness::ReadOnce(RangeSnapshot& snapshot, const KeyRang
 }
 
 Result<RecordMap> StoreHarness::ScanSnapshot(RangeSnapshot& snapshot, KeyRange range,
-                                             const ReadOptions& options) {
+                                             const ReadOptions& options,
+                                             CommitTimeMap* commit_times) {
   RecordMap records;
   while (!range.empty()) {
     const auto result = ReadOnce(snapshot, range, options);
@@ -102,6 +103,7 @@ Result<RecordMap> StoreHarness::ScanSnapshot(RangeSnapshot& snapshot, KeyRange r
     if (!decoded) return MakeError(decoded.error());
     for (const Entry& entry : decoded->entries) {
       EXPECT_TRUE(records.emplace(entry.key, entry.value).second);
+      if (commit_times != nullptr) (*commit_times)[std::string(entry.key)] = entry.commit_time;
     }
   }
   return records;

@@ -14,6 +14,7 @@
 namespace rpstore {
 
 using RecordMap = std::map<std::string, std::string>;
+using CommitTimeMap = std::map<std::string, CommitTime>;
 
 // Returns a key that sorts by `number`.
 std::string MakeNumberedKey(std::uint64_t number);
@@ -46,9 +47,11 @@ class StoreHarness {
   Result<std::optional<std::string>> GetValue(const std::string& key);
   Result<ReadResult> ReadOnce(RangeSnapshot& snapshot, const KeyRange& range,
                               const ReadOptions& options);
-  // Reads until `range` is covered, and checks the contract of every result.
+  // Reads until `range` is covered, and checks the contract of every result. Adds the records'
+  // commit times to `commit_times`, unless it is null.
   Result<RecordMap> ScanSnapshot(RangeSnapshot& snapshot, KeyRange range,
-                                 const ReadOptions& options = {});
+                                 const ReadOptions& options = {},
+                                 CommitTimeMap* commit_times = nullptr);
   Result<RecordMap> ScanRange(const KeyRange& range = KeyRange::All());
   std::optional<std::string> FindMedian(const KeyRange& range);
   // Runs until compaction is done and only the files of a new checkpoint remain.

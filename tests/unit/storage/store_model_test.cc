@@ -4,7 +4,7 @@
 
 #include <gtest/gtest.h>
 
-#include "format/block_builder.h"
+#include "format/commit_time_column.h"
 #include "unit/storage/store_harness.h"
 
 namespace rpstore {
@@ -19,7 +19,10 @@ constexpr std::uint64_t kRouteCount = 3;
 class ModelRun {
  public:
   explicit ModelRun(std::uint64_t seed)
-      : random_(seed), time_count_(4 << DrawBelow(8)), harness_(DrawOptions(), seed) {
+      : random_(seed),
+        commit_random_(~seed),
+        time_count_(4 << DrawBelow(8)),
+        harness_(DrawOptions(), seed) {
     harness_.machine().disk().SetLatency(milliseconds(0), milliseconds(1 + DrawBelow(20)));
   }
 
@@ -47,12 +50,14 @@ class ModelRun {
  private:
   struct Model {
     RecordMap records;
+    CommitTimeMap commit_times;  // Of the latest write of each key, even if it is erased.
     Timestamp cutoff = Timestamp::min();
   };
   struct PinnedRange {
     KeyRange range;
     std::shared_ptr<RangeSnapshot> snapshot;
     RecordMap expected;
+    CommitTimeMap commit_times;
   };
 
   std::uint64_t DrawBelow(std::uint64_t bound) { return random_() % bound; }
@@ -83,12 +88,26 @@ class ModelRun {
   }
   SlotMask DrawSlots() { return DrawBelow(2) == 0 ? SlotMask::All() : SlotMask(random_()); }
 
+  // Mostly the latest time or a later one, as in a group, and sometimes any, as in a handoff.
+  CommitTime DrawCommitTime() {
+    switch (commit_random_() % 32) {
+      case 0:
+        return 0;
+      case 1:
+        return commit_random_() % (latest_commit_time_ + 1);
+      default:
+        return latest_commit_time_ += commit_random_() % 2 << commit_random_() % 30;
+    }
+  }
+
   RecordStore& store() { return harness_.store(); }
   bool IsExpired(const std::string& key) const {
     const auto decoded = DecodeKey(key);
     return decoded && decoded->time < model_.cutoff;
   }
-  void WriteModel(const std::string& key, const std::optional<std::string>& value) {
+  void WriteModel(const std::string& key, const std::optional<std::string>& value,
+                  CommitTime commit_time) {
+    model_.commit_times[key] = commit_time;
     model_.records.erase(key);
     if (value && !IsExpired(key)) model_.records[key] = *value;
   }
@@ -101,8 +120,9 @@ class ModelRun {
     for (std::uint64_t count = 1 << DrawBelow(8); count > 0; --count) {
       const std::string key = DrawKey();
       const auto value = DrawBelow(8) == 0 ? std::nullopt : std::optional(DrawValue());
+      if (commit_random_() % 8 == 0) store().SetCommitTime(DrawCommitTime());
       value ? store().Put(key, *value) : store().Erase(key);
-      WriteModel(key, value);
+      WriteModel(key, value, store().GetCommitTime());
     }
   }
   void AdvanceTime() {
@@ -134,12 +154,15 @@ class ModelRun {
         }
       }
       std::vector<Entry> entries;
+      const bool has_commit_times = commit_random_() % 2 == 0;
       for (const auto& [key, value] : records) {
-        entries.push_back({key, value, /*tombstone=*/value.empty()});
+        const CommitTime time = has_commit_times ? DrawCommitTime() + 1 : store().GetCommitTime();
+        entries.push_back({key, value, /*tombstone=*/value.empty(), time});
         if (!range.Contains(key) || !run->clip.Contains(key)) continue;
-        WriteModel(key, value.empty() ? std::nullopt : std::optional(value));
+        WriteModel(key, value.empty() ? std::nullopt : std::optional(value), time);
       }
-      run->blocks = EncodeBlocks(entries, {.block_bytes = 500});
+      *run = EncodeRunWithTimes(run->clip, entries, {.block_bytes = 500});
+      if (!has_commit_times) run->commit_time_columns.clear();
     }
     EXPECT_TRUE(store().AddRuns(range, runs).ok());
   }
@@ -196,6 +219,8 @@ class ModelRun {
     store().SetExpiryCutoff(model_.cutoff);
     CheckKey();
     EXPECT_EQ(harness_.ScanRange().value(), model_.records);
+    const KeyRange all = KeyRange::All();
+    CheckCommitTimes({all, store().PinRange(all), model_.records, model_.commit_times}, {});
     EXPECT_EQ(harness_.corruption_count(), 0);
   }
 
@@ -211,7 +236,8 @@ class ModelRun {
   void CheckSnapshot() {
     const KeyRange range = DrawRange();
     const SlotMask slots = DrawSlots();
-    pinned_.push_back({range, store().PinRegion(range, slots), ClipRecords(model_.records, range)});
+    pinned_.push_back({range, store().PinRegion(range, slots), ClipRecords(model_.records, range),
+                       model_.commit_times});
     std::erase_if(pinned_.back().expected,
                   [&](const auto& record) { return !slots.Contains(record.first); });
     if (pinned_.size() > 3) pinned_.pop_front();
@@ -221,6 +247,28 @@ class ModelRun {
                               .max_bytes = std::uint64_t{256} << DrawBelow(12)};
     EXPECT_EQ(harness_.ScanSnapshot(*pinned.snapshot, pinned.range, options).value(),
               pinned.expected);
+    CheckCommitTimes(pinned, options);
+  }
+  // Reads the times of all records, and then the records that changed after one of those times.
+  void CheckCommitTimes(const PinnedRange& pinned, ReadOptions options) {
+    options.includes_commit_times = true;
+    CommitTimeMap commit_times;
+    EXPECT_EQ(harness_.ScanSnapshot(*pinned.snapshot, pinned.range, options, &commit_times).value(),
+              pinned.expected);
+    std::vector<CommitTime> cursors = {0, latest_commit_time_};
+    for (const auto& [key, time] : commit_times) {
+      EXPECT_EQ(time, pinned.commit_times.at(key)) << key;
+      cursors.push_back(time);
+    }
+    options.includes_commit_times = commit_random_() % 2 == 0;
+    options.stripe_bytes = commit_random_() % 2 * options.max_bytes;
+    options.changed_after = cursors[commit_random_() % cursors.size()];
+    RecordMap changed_records = pinned.expected;
+    std::erase_if(changed_records, [&](const auto& record) {
+      return pinned.commit_times.at(record.first) <= *options.changed_after;
+    });
+    EXPECT_EQ(harness_.ScanSnapshot(*pinned.snapshot, pinned.range, options).value(),
+              changed_records);
   }
   void CheckMedian() {
     const KeyRange range = DrawRange();
@@ -230,6 +278,8 @@ class ModelRun {
   }
 
   std::mt19937_64 random_;
+  std::mt19937_64 commit_random_;  // Separate, so that commit times do not alter the steps.
+  CommitTime latest_commit_time_ = 0;
   const std::uint64_t time_count_;
   StoreHarness harness_;
   Model model_;
