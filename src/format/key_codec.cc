@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/key_range.h"
 #include "format/byte_coding.h"
+#include "format/key_time_reader.h"
 
 namespace rpstore {
 namespace {
@@ -124,6 +125,24 @@ std::optional<DecodedKey> DecodeKey(std::string_view key) {
   if (!time) return std::nullopt;
   return DecodedKey{key.substr(0, route_size), *time,
                     key.substr(route_size + kTimeTemplate.size())};
+}
+
+Timestamp KeyTimeReader::ReadTime(std::string_view key) {
+  if (!hour_prefix_.empty() && key.starts_with(hour_prefix_)) {
+    const std::string_view text = key.substr(hour_prefix_.size() - kMinute.offset);
+    if (text.size() < kTimeTemplate.size() || !MatchesTemplate(text, kTimeTemplate.size() - 16) ||
+        text[kMinute.offset] > '5' || text[kSecond.offset] > '5') {
+      return Timestamp::max();
+    }
+    return hour_ + chrono::minutes(ReadField(text, kMinute)) +
+           chrono::seconds(ReadField(text, kSecond)) +
+           chrono::microseconds(ReadField(text, kMicrosecond));
+  }
+  const std::optional<DecodedKey> decoded = DecodeKey(key);
+  if (!decoded) return Timestamp::max();
+  hour_prefix_ = key.substr(0, decoded->route.size() + kMinute.offset);
+  hour_ = chrono::floor<chrono::hours>(decoded->time);
+  return decoded->time;
 }
 
 }  // namespace rpstore

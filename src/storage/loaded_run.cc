@@ -8,12 +8,11 @@
 namespace rpstore::storage {
 namespace {
 
-// A split or an erasure may have clipped or filtered the table since it was added.
+// A split or an erasure may have clipped or filtered the table since it was added. Clipping an
+// entry off a table in memory always lowers the estimate of its size.
 bool IsSmallWholeTable(const TableRef& reference) {
-  if (reference.raw_bytes >= kTableRawBytes || !reference.filter.MatchesAll()) return false;
-  const TableContents& contents = *reference.table->contents;
-  return reference.clip.low <= contents.GetBlock(0).first_key &&
-         contents.GetBlock(contents.block_count() - 1).last_key < reference.clip.high;
+  return reference.raw_bytes < kTableRawBytes && reference.filter.MatchesAll() &&
+         reference.raw_bytes == reference.table->stats.raw_bytes;
 }
 
 }  // namespace

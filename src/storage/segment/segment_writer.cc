@@ -5,9 +5,9 @@
 #include "base/error.h"
 #include "format/block_builder.h"
 #include "format/commit_time_column.h"
+#include "format/key_time_reader.h"
 #include "storage/bloom_filter.h"
 #include "storage/segment/segment_parity.h"
-#include "storage/table/key_filter.h"
 
 namespace rpstore::storage {
 namespace {
@@ -74,9 +74,10 @@ void SegmentWriter::AppendBlock(const Slice& block, std::span<const Entry> entri
   partition_bytes_ += block.size();
   buffer_.append(block.view());
   CommitTime max_commit_time = 0;
+  KeyTimeReader time_reader;
   for (const Entry& entry : entries) {
     max_commit_time = std::max(max_commit_time, CommitTime{entry.commit_time});
-    const Timestamp key_time = GetKeyTime(entry.key);
+    const Timestamp key_time = time_reader.ReadTime(entry.key);
     table_.stats.max_key_time = std::max(table_.stats.max_key_time, key_time);
     table_.stats.min_key_time = std::min(table_.stats.min_key_time, key_time);
     if (key_hashes_.size() % kKeyTimeSamplePeriod == 0) key_times_.push_back(key_time);
@@ -174,8 +175,12 @@ Status SegmentWriter::WriteWholePages() {
                                buffer_.size() - buffer_.size() % ParityBuilder::kPartAlignment);
   checksum_.AddBytes(pages);
   RP_RETURN_IF_ERROR(WriteBytes(pages));
-  if (options_.writes_parity) written_parts_.emplace_back(pages);
-  buffer_.erase(0, pages.size());
+  std::string remainder;
+  remainder.reserve(buffer_.size() + buffer_.size() / 8);  // The next table is probably as large.
+  remainder.append(buffer_, pages.size());
+  buffer_.resize(pages.size());
+  std::string part = std::exchange(buffer_, std::move(remainder));
+  if (options_.writes_parity) written_parts_.push_back(std::move(part));
   return {};
 }
 

@@ -121,6 +121,7 @@ TableRef ConcatenateBlockTables(std::span<const TableRef> tables) {
   BlockTableBuilder builder;
   for (const TableRef& reference : tables) {
     const TableContents& contents = *reference.table->contents;
+    RP_CHECK(reference.clip.Covers(contents.GetBounds()) && reference.filter.MatchesAll());
     const BlockInterval interval{0, contents.block_count()};
     const std::vector<Slice> blocks = contents.ReadBlocks(interval, IoMode::kCachedOnly).value();
     const std::vector<Slice> columns =

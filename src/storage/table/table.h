@@ -89,8 +89,8 @@ TableRef CreateLeafTable(MemtableContents contents, std::shared_ptr<const Record
 Result<std::vector<TableRef>> CreateBlockTables(const BlockRun& run, const KeyRange& range,
                                                 CommitTime default_commit_time);
 
-// Returns one in-memory table of all blocks of `tables`, which come from CreateBlockTables, ascend
-// and are not on disk.
+// Returns one in-memory table of all blocks of `tables`, which come from CreateBlockTables, ascend,
+// hide none of their entries and are not on disk.
 TableRef ConcatenateBlockTables(std::span<const TableRef> tables);
 
 }  // namespace rpstore::storage

@@ -15,9 +15,10 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr std::size_t kMaxBatchRecords = 1024;
+// About the size of the largest write request.
+constexpr std::size_t kMaxBatchRecords = 2304;
 // Live arrivals are sorted by route in sets of this size, so that a batch spans few groups.
-constexpr std::size_t kSortedArrivalCount = 256 * kMaxBatchRecords;
+constexpr std::size_t kSortedArrivalCount = 128 * kMaxBatchRecords;
 constexpr std::chrono::milliseconds kTargetLatency(150);
 constexpr std::chrono::milliseconds kRetryDelay(20);
 
