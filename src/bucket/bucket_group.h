@@ -28,8 +28,6 @@ struct BucketStats {
   double sent_bytes_per_second = 0;  // Of this replica only.
 };
 
-using BucketFilter = bool (*)(const BucketDescriptor&);
-
 struct SampledKey {
   std::string key;
   double writes_per_second = 0;  // Of all the writes that this one stands for.
@@ -101,12 +99,12 @@ class BucketGroup {
   // Returns the first (last, if `reverse`) `max_count` buckets that overlap `range`, in scan order.
   virtual std::vector<BucketDescriptor> ListBuckets(const KeyRange& range, std::size_t max_count,
                                                     bool reverse) const = 0;
-  // Omits the buckets for which `filter`, unless it is null, returns false.
-  virtual std::vector<BucketStats> ListBucketStats(const KeyRange& range,
-                                                   BucketFilter filter) const = 0;
-  std::vector<BucketStats> ListBucketStats(const KeyRange& range) const {
-    return ListBucketStats(range, nullptr);
-  }
+  // The next three ascend. A group may have 100,000 buckets, so periodic work lists only subsets.
+  virtual std::vector<BucketStats> ListBucketStats(const KeyRange& range) const = 0;
+  // Returns the buckets that lack a slot.
+  virtual std::vector<BucketStats> ListSpreadBucketStats() const = 0;
+  // Returns the buckets that this replica has written or read in the last seconds.
+  virtual std::vector<BucketStats> ListActiveBucketStats() const = 0;
   virtual std::vector<OpenHandoff> ListOpenHandoffs() const = 0;
   virtual std::size_t GetBucketCount() const = 0;
   // Returns a bounded sample of recently written keys, oldest first. Leader only.

@@ -223,8 +223,8 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
   void MeasureBucketMemory() {
     context_.bucket_memory.Clear();
     for (const BucketStateMachine* state_machine : state_machines_) {
-      for (const OwnedBucket& bucket : state_machine->state().buckets.GetAll())
-        context_.bucket_memory.AddBucket(bucket.descriptor.range);
+      const BucketTable& buckets = state_machine->state().buckets;
+      context_.bucket_memory.AddBuckets(buckets.size(), buckets.bound_bytes());
     }
   }
 

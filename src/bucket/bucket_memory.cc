@@ -21,10 +21,11 @@ std::uint64_t ScaleCapacity(std::uint64_t capacity_bytes, std::uint64_t used_byt
 
 }  // namespace
 
-void BucketMemory::AddBucket(const KeyRange& range) {
-  // The high bound is another bucket's low bound, or the long end key.
-  used_bytes_ += kFixedBucketBytes + 2 * kBytesPerBoundByte * range.low.size();
+void BucketMemory::AddBuckets(std::uint64_t bucket_count, std::uint64_t bound_bytes) {
+  used_bytes_ += bucket_count * kFixedBucketBytes + 2 * kBytesPerBoundByte * bound_bytes;
 }
+
+std::uint64_t BucketMemory::GetMaxBucketCount() const { return budget_bytes_ / kFixedBucketBytes; }
 
 void BucketMemory::Clear() {
   std::shift_left(earlier_used_bytes_.begin(), earlier_used_bytes_.end(), 1);

@@ -3,7 +3,6 @@
 #include <array>
 #include <cstdint>
 
-#include "base/key_range.h"
 #include "membership/membership.h"
 
 namespace rpstore::bucket {
@@ -13,9 +12,9 @@ class BucketMemory {
  public:
   explicit BucketMemory(std::uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
 
-  // Counts a replica's bucket: its state, its partition, its part of the checkpoint and its index
-  // entries.
-  void AddBucket(const KeyRange& range);
+  // Counts a replica's buckets: their state, partitions, checkpoint and index entries.
+  // `bound_bytes` is the total size of one bound of each.
+  void AddBuckets(std::uint64_t bucket_count, std::uint64_t bound_bytes);
   // Starts a new count. Call it about once a second.
   void Clear();
 
@@ -26,6 +25,8 @@ class BucketMemory {
   // gained as many buckets since then as this node.
   std::uint64_t EstimateSplitThreshold(const NodeLoad& load, std::uint64_t capacity_bytes) const;
 
+  // Returns the number of buckets with short keys that fill the budget.
+  std::uint64_t GetMaxBucketCount() const;
   std::uint64_t budget_bytes() const { return budget_bytes_; }
   std::uint64_t used_bytes() const { return used_bytes_; }
 

@@ -1,5 +1,7 @@
 #include "bucket/bucket_state_machine.h"
 
+#include <boost/range/adaptor/indirected.hpp>
+
 #include "base/error.h"
 #include "bucket/state/commands.h"
 #include "bucket/state/recovery_commands.h"
@@ -12,6 +14,20 @@ namespace rpstore::bucket {
 namespace {
 
 constexpr std::size_t kMaxRetainedHashes = 4;
+
+template <typename Buckets>
+std::vector<BucketStats> MeasureBuckets(const Buckets& buckets, RecordStore& store, TimePoint now) {
+  std::vector<BucketStats> stats;
+  for (const OwnedBucket& bucket : buckets) {
+    stats.push_back({bucket.descriptor, store.EstimateBytes(bucket.descriptor.range),
+                     bucket.write_rate.GetRatePerSecond(now),
+                     bucket.arrival_time ? now - *bucket.arrival_time : Duration::max(),
+                     bucket.attempt != 0, bucket.read_rate.GetRatePerSecond(now),
+                     bucket.split_time ? now - *bucket.split_time : Duration::max(),
+                     bucket.sent_byte_rate.GetRatePerSecond(now)});
+  }
+  return stats;
+}
 
 }  // namespace
 
@@ -121,7 +137,7 @@ StateMachine::ApplyResult BucketStateMachine::ApplyControlCommand(LogPosition po
   if (context.event) {
     context.event->is_leader = leader_ != nullptr;
     if (context.event->kind == BucketEvent::Kind::kSplit)
-      host_.bucket_memory.AddBucket(context.event->buckets.back().range);
+      host_.bucket_memory.AddBuckets(1, context.event->buckets.back().range.low.size());
     if (leader_) leader_->OnBucketsChanged(*context.event);
     registry_.PublishEvent(std::move(*context.event));
   }
@@ -151,6 +167,7 @@ void BucketStateMachine::OnLeadershipChanged(bool is_leader) {
 void BucketStateMachine::OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation) {
   write_rate_.AddEvent(apply_time_);
   bucket.write_rate.AddEvent(apply_time_);
+  state_.buckets.MarkActive(bucket);
   if (leader_) leader_->OnRecordsChanged(bucket, mutation);
 }
 
@@ -188,20 +205,19 @@ std::vector<BucketDescriptor> BucketStateMachine::ListBuckets(const KeyRange& ra
   return descriptors;
 }
 
-std::vector<BucketStats> BucketStateMachine::ListBucketStats(const KeyRange& range,
-                                                             BucketFilter filter) const {
+std::vector<BucketStats> BucketStateMachine::ListBucketStats(const KeyRange& range) const {
+  return MeasureBuckets(state_.buckets.GetOverlapping(range), *state_.store, host_.runtime.Now());
+}
+
+std::vector<BucketStats> BucketStateMachine::ListSpreadBucketStats() const {
+  const std::vector<const OwnedBucket*> buckets = state_.buckets.ListSpreadBuckets();
+  return MeasureBuckets(boost::adaptors::indirect(buckets), *state_.store, host_.runtime.Now());
+}
+
+std::vector<BucketStats> BucketStateMachine::ListActiveBucketStats() const {
   const TimePoint now = host_.runtime.Now();
-  std::vector<BucketStats> stats;
-  for (const OwnedBucket& bucket : state_.buckets.GetOverlapping(range)) {
-    if (filter != nullptr && !filter(bucket.descriptor)) continue;
-    stats.push_back({bucket.descriptor, state_.store->EstimateBytes(bucket.descriptor.range),
-                     bucket.write_rate.GetRatePerSecond(now),
-                     bucket.arrival_time ? now - *bucket.arrival_time : Duration::max(),
-                     bucket.attempt != 0, bucket.read_rate.GetRatePerSecond(now),
-                     bucket.split_time ? now - *bucket.split_time : Duration::max(),
-                     bucket.sent_byte_rate.GetRatePerSecond(now)});
-  }
-  return stats;
+  const std::vector<const OwnedBucket*> buckets = state_.buckets.ListActiveBuckets(now);
+  return MeasureBuckets(boost::adaptors::indirect(buckets), *state_.store, now);
 }
 
 void BucketStateMachine::RecordSentBytes(std::string_view key, std::uint64_t size_bytes) {
@@ -209,6 +225,7 @@ void BucketStateMachine::RecordSentBytes(std::string_view key, std::uint64_t siz
   sent_byte_rate_.AddEvent(now, static_cast<double>(size_bytes));
   if (OwnedBucket* bucket = state_.buckets.FindBucketAt(key)) {
     bucket->sent_byte_rate.AddEvent(now, static_cast<double>(size_bytes));
+    state_.buckets.MarkActive(*bucket);
   }
 }
 

@@ -54,8 +54,9 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   const BucketDescriptor* FindBucketAt(std::string_view key) const override;
   std::vector<BucketDescriptor> ListBuckets(const KeyRange& range, std::size_t max_count,
                                             bool reverse) const override;
-  std::vector<BucketStats> ListBucketStats(const KeyRange& range,
-                                           BucketFilter filter) const override;
+  std::vector<BucketStats> ListBucketStats(const KeyRange& range) const override;
+  std::vector<BucketStats> ListSpreadBucketStats() const override;
+  std::vector<BucketStats> ListActiveBucketStats() const override;
   std::vector<OpenHandoff> ListOpenHandoffs() const override;
   std::size_t GetBucketCount() const override { return state_.buckets.size(); }
   std::vector<SampledKey> SampleRecentKeys() const override;

@@ -65,7 +65,9 @@ void ReadGate::CompleteRead(std::uint64_t read_id) {
   for (const KeyRange& interval : read.intervals) {
     for (KeyRegion& owned : state_.buckets.ListOwnedRegions(interval)) {
       read_rate_.AddEvent(now);
-      state_.buckets.FindBucketAt(owned.range.low)->read_rate.AddEvent(now);
+      OwnedBucket& bucket = *state_.buckets.FindBucketAt(owned.range.low);
+      bucket.read_rate.AddEvent(now);
+      state_.buckets.MarkActive(bucket);
       std::shared_ptr<RangeSnapshot> snapshot = PinRegion(state_, owned);
       pinned.push_back({std::move(owned.range), std::move(snapshot), owned.slots});
     }

@@ -58,7 +58,7 @@ void ReportBusiest(const BucketHost& buckets, wire::NodeReport& report) {
   Ranking<BucketStats> busiest_buckets;
   Ranking<std::pair<std::string, GroupId>> busiest_routes;
   for (BucketGroup* group : buckets.groups()) {
-    for (BucketStats& stats : group->ListBucketStats(KeyRange::All())) {
+    for (BucketStats& stats : group->ListActiveBucketStats()) {
       if (!group->replica().IsLeader()) stats.writes_per_second = 0;
       const double rate = stats.writes_per_second + stats.reads_per_second;
       AddToRanking(rate, std::move(stats), busiest_buckets);

@@ -55,7 +55,7 @@ placement::GroupSnapshot Balancer::MeasureGroup(BucketGroup& group) const {
       .load = mover_.MeasureGroup(group),
       .is_leader = group.replica().IsLeader(),
       .moving_ranges = mover_.ListMovingRanges(group.replica().group()),
-      .spread_tails = mover_.MeasureBuckets(group, placement::IsSpreadTail),
+      .spread_tails = mover_.MeasureSpreadTails(group),
       .build_profile = [this, &group] { return mover_.BuildProfile(group); }};
   if (!snapshot.is_leader) return snapshot;
   snapshot.has_relays = context_.has_relays(group.replica().group());

@@ -20,12 +20,24 @@ class BucketMerger {
   void RunRound();
 
  private:
+  struct Findings {
+    // A bound must be mergeable in two sweeps, so that the retry of a failed move still finds it.
+    std::set<std::string> mergeable_keys;
+    std::map<std::string, TimePoint> stranded_since;  // By the bucket's high bound.
+  };
+  // A pass over the buckets of one group. It takes several rounds if there are thousands.
+  struct Sweep {
+    std::string next_key;
+    Findings current;
+    Findings previous;
+  };
+
+  void ContinueSweep(BucketGroup& group, Sweep& sweep);
+
   ControllerContext& context_;
   RangeMover& mover_;
   TimePoint next_round_time_;
-  // A bound must be mergeable in two rounds, so that the retry of a failed move finds it in place.
-  std::set<std::string> mergeable_keys_;
-  std::map<std::string, TimePoint> stranded_since_;  // By the bucket's high bound.
+  std::map<GroupId, Sweep> sweeps_;
 };
 
 }  // namespace rpstore

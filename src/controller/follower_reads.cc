@@ -31,7 +31,7 @@ void FollowerReads::SendReports() {
     wire::ReadReport report;
     report.set_group(ToInteger(group->replica().group()));
     report.set_follower(ToInteger(context_.GetSelfId()));
-    for (const BucketStats& bucket : group->ListBucketStats(KeyRange::All())) {
+    for (const BucketStats& bucket : group->ListActiveBucketStats()) {
       if (placement::GetReadRates(bucket).GetReadLoad() * kMaxBucketsPerReport <
           rates.GetReadLoad()) {
         continue;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "lease/membership_lease.h"
+#include "placement/slot_planning.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore {
@@ -68,17 +69,21 @@ placement::GroupLoad RangeMover::MeasureGroup(BucketGroup& group) const {
   return {group.replica().GetRoute(), rates, group.EstimateBytes(KeyRange::All())};
 }
 
-std::vector<BucketStats> RangeMover::MeasureBuckets(BucketGroup& group, BucketFilter filter) const {
-  std::vector<BucketStats> buckets = group.ListBucketStats(KeyRange::All(), filter);
+std::vector<BucketStats> RangeMover::MeasureSpreadTails(BucketGroup& group) const {
+  std::vector<BucketStats> buckets = group.ListSpreadBucketStats();
+  std::erase_if(buckets, [](const BucketStats& bucket) {
+    return !placement::IsSpreadTail(bucket.descriptor);
+  });
   follower_reads_.AddRates(group.replica().group(), buckets);
   return buckets;
 }
 
 placement::GroupProfile RangeMover::BuildProfile(BucketGroup& group) const {
   placement::GroupProfile profile{
-      .buckets = MeasureBuckets(group, nullptr),
+      .buckets = group.ListBucketStats(KeyRange::All()),
       .load_split = context_.membership.settings().load_split,
       .estimate_bytes = [&group](const KeyRange& range) { return group.EstimateBytes(range); }};
+  follower_reads_.AddRates(group.replica().group(), profile.buckets);
   profile.spots = placement::FindHotSpots(profile.buckets, group.SampleRecentKeys());
   return profile;
 }

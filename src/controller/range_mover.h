@@ -18,7 +18,7 @@ class RangeMover {
   // These return the current figures of `group`. Only a leader has hot spots and its followers'
   // reads.
   placement::GroupLoad MeasureGroup(BucketGroup& group) const;
-  std::vector<BucketStats> MeasureBuckets(BucketGroup& group, BucketFilter filter) const;
+  std::vector<BucketStats> MeasureSpreadTails(BucketGroup& group) const;
   placement::GroupProfile BuildProfile(BucketGroup& group) const;
   // Includes the moves in progress. Valid until control returns to the loop.
   placement::LoadModel BuildLoadModel() { return forecast_.BuildModel(); }

@@ -57,25 +57,32 @@ bool PageResizer::CanResize(const KeyRange& page) const {
 void PageResizer::ResizePages() {
   const TimePoint now = context_.runtime.Now();
   auto previous = std::exchange(underfull_since_, {});
+  auto previous_sizes = std::exchange(sizes_, {});
+  const CoverageSet changed = store_.TakeChangedRanges();
   for (const KeyRange& page : store_.ListHeldPages()) {
     if (!CanResize(page)) continue;
-    const std::vector<BucketDescriptor> descriptors = store_.entries().List(page, SIZE_MAX);
-    const std::vector<std::string_view> starts = ListEntryStarts(page, descriptors);
+    const auto list_entries = [&] { return store_.entries().List(page, SIZE_MAX); };
+    PageSize& size = sizes_[page.low] = std::move(previous_sizes[page.low]);
+    if (size.high != page.high || !changed.ListCovered(page).empty()) {
+      size = {page.high, ListEntryStarts(page, list_entries()).size()};
+    }
     const std::size_t capacity =
-        ComputePageCapacity(context_.membership.page_bounds().size(), starts.size());
-    if (starts.size() > capacity) SplitPage(page, descriptors, starts, capacity / 2);
-    if (starts.size() > std::max<std::size_t>(1, capacity / 8) || page.low.empty()) continue;
+        ComputePageCapacity(context_.membership.page_bounds().size(), size.start_count);
+    if (size.start_count > capacity) SplitPage(page, list_entries(), capacity / 2);
+    if (size.start_count > std::max<std::size_t>(1, capacity / 8) || page.low.empty()) continue;
     const TimePoint since = previous.try_emplace(page.low, now).first->second;
     underfull_since_.emplace(page.low, since);
-    if (now - since >= kMergeDelay) MergePage(page, descriptors);
+    if (now - since >= kMergeDelay) MergePage(page, list_entries());
   }
 }
 
 // The bounds are published together, since a page without its upper bound would lack entries.
 void PageResizer::SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors,
-                            std::span<const std::string_view> starts, std::size_t starts_per_part) {
-  changing_pages_.insert(page.low);
+                            std::size_t starts_per_part) {
+  const std::vector<std::string_view> starts = ListEntryStarts(page, descriptors);
   const std::size_t part_count = starts.size() / starts_per_part;
+  if (part_count < 2) return;  // Entries have been evicted since they were counted.
+  changing_pages_.insert(page.low);
   const auto split = std::make_shared<PendingSplit>();
   split->unanswered_count = part_count - 1;
   const auto count_reply = [this, split, low = page.low](bool is_accepted) {

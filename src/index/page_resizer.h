@@ -22,9 +22,14 @@ class PageResizer {
   void ResizePages();
 
  private:
+  struct PageSize {
+    std::string high;
+    std::size_t start_count = 0;
+  };
+
   bool CanResize(const KeyRange& page) const;
   void SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors,
-                 std::span<const std::string_view> starts, std::size_t starts_per_part);
+                 std::size_t starts_per_part);
   void MergePage(const KeyRange& page, std::span<const BucketDescriptor> descriptors);
   // Sends `descriptors` to the holders of `target`. `done` receives whether the first accepted.
   void HandOverEntries(const KeyRange& target, std::span<const BucketDescriptor> descriptors,
@@ -33,7 +38,8 @@ class PageResizer {
 
   IndexContext& context_;
   PageStore& store_;
-  // Both by the page's low bound.
+  // All by the page's low bound.
+  std::map<std::string, PageSize> sizes_;  // Only a page that has changed is counted again.
   std::map<std::string, TimePoint> underfull_since_;
   std::set<std::string> changing_pages_;
 };

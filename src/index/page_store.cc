@@ -7,9 +7,18 @@ namespace {
 
 constexpr Duration kFetchTimeout = std::chrono::milliseconds(100);
 
+// The mean node has as many entries as buckets, but one with little memory may hold large pages.
+std::size_t ComputeEntryLimit(const BucketHost& buckets) {
+  constexpr std::size_t kMinEntryLimit = 65536;
+  return std::max<std::size_t>(kMinEntryLimit, buckets.GetBucketMemory().GetMaxBucketCount());
+}
+
 }  // namespace
 
-PageStore::PageStore(IndexContext& context) : context_(context) {
+PageStore::PageStore(IndexContext& context)
+    : context_(context),
+      entries_(ComputeEntryLimit(context.buckets)),
+      retention_(2 * ComputeEntryLimit(context.buckets)) {
   context_.transport.SetHandler(MessageType::kFetchPage,
                                 [this](const Incoming& incoming) { HandleFetch(incoming); });
 }
@@ -17,6 +26,7 @@ PageStore::PageStore(IndexContext& context) : context_(context) {
 void PageStore::Insert(std::span<const BucketDescriptor> descriptors) {
   for (const BucketDescriptor& descriptor : descriptors) {
     entries_.Insert(descriptor);
+    changed_ranges_.Add(descriptor.range);
     RetainRange(descriptor.range);
   }
 }
@@ -64,6 +74,7 @@ void PageStore::StartPeriod() {
   for (const BucketDescriptor& retained : retention_.List(KeyRange::All(), SIZE_MAX)) {
     if (retained.epoch >= Epoch{period_}) continue;
     entries_.Erase(retained.range);
+    changed_ranges_.Add(retained.range);
     retention_.Erase(retained.range);
   }
 }

@@ -3,9 +3,11 @@
 #include <map>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "index/index_context.h"
+#include "routing/coverage_set.h"
 #include "routing/image.h"
 
 namespace rpstore {
@@ -26,18 +28,19 @@ class PageStore {
   void FetchPage(const KeyRange& page, NodeId holder, Task done);
   // Returns the pages that this node holds and has entries of, in ascending order.
   std::vector<KeyRange> ListHeldPages() const;
+  // Returns the ranges whose entries may have changed since the previous call.
+  CoverageSet TakeChangedRanges() { return std::exchange(changed_ranges_, {}); }
   // Drops the entries whose retention has ended.
   void StartPeriod();
 
  private:
-  static constexpr std::size_t kMaxEntries = 65536;
-
   void RetainRange(const KeyRange& range);
   void HandleFetch(const Incoming& incoming) const;
 
   IndexContext& context_;
-  Image entries_{kMaxEntries};
-  Image retention_{2 * kMaxEntries};  // Each epoch is the last period in which the range is kept.
+  Image entries_;
+  Image retention_;  // Each epoch is the last period in which the range is kept.
+  CoverageSet changed_ranges_;
   std::uint64_t period_ = 0;
   std::map<std::string, std::vector<Task>> fetch_waiters_;  // By the page's low bound.
 };

@@ -20,12 +20,16 @@ struct DescriptorBudget {
 };
 
 inline DescriptorBudget GetDescriptorBudget() {
-  constexpr rlim_t kMaxReservedDescriptors = 3072;
+  constexpr rlim_t kOtherReservedDescriptors = 2560;
+  // 200 million records take about 5,000 files. Only a worker thread can read one that is not open.
+  constexpr rlim_t kMaxSegmentFiles = 65536;
   rlimit limit{};
   RP_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
   const rlim_t total = limit.rlim_cur;
-  return {.first_reserved_descriptor = total - std::min(total / 2, kMaxReservedDescriptors),
-          .max_segment_files = total / 8,
+  const rlim_t file_count = std::min(total / 8, kMaxSegmentFiles);
+  return {.first_reserved_descriptor =
+              total - std::min(total / 2, file_count + kOtherReservedDescriptors),
+          .max_segment_files = file_count,
           .max_http_connections = total / 8};
 }
 

@@ -3,6 +3,15 @@
 #include "base/error.h"
 
 namespace rpstore::bucket {
+namespace {
+
+constexpr double kMinActiveRatePerSecond = 0.001;
+
+std::uint64_t CountBoundBytes(const std::string& high) {
+  return high == GetEndKey() ? 0 : high.size();
+}
+
+}  // namespace
 
 OwnedBucket* BucketTable::FindBucketAt(std::string_view key) const {
   const auto position = buckets_.upper_bound(key);
@@ -54,14 +63,47 @@ bool BucketTable::IsBucketBound(std::string_view key) const {
   return buckets_.contains(key) || (bucket != nullptr && bucket->descriptor.range.low == key);
 }
 
+std::vector<const OwnedBucket*> BucketTable::ListSpreadBuckets() const {
+  return {spread_buckets_.begin(), spread_buckets_.end()};
+}
+
+std::vector<const OwnedBucket*> BucketTable::ListActiveBuckets(TimePoint now) const {
+  std::erase_if(active_buckets_, [now](OwnedBucket* bucket) {
+    bucket->is_active = bucket->write_rate.GetRatePerSecond(now) +
+                            bucket->read_rate.GetRatePerSecond(now) +
+                            bucket->sent_byte_rate.GetRatePerSecond(now) >=
+                        kMinActiveRatePerSecond;
+    return !bucket->is_active;
+  });
+  return {active_buckets_.begin(), active_buckets_.end()};
+}
+
+void BucketTable::SetSlots(OwnedBucket& bucket, SlotMask slots) {
+  bucket.descriptor.slots = slots;
+  if (slots.IsAll()) {
+    spread_buckets_.erase(&bucket);
+  } else {
+    spread_buckets_.insert(&bucket);
+  }
+}
+
 OwnedBucket& BucketTable::AddBucket(OwnedBucket bucket) {
   RP_CHECK(!bucket.descriptor.range.empty() && GetOverlapping(bucket.descriptor.range).empty());
   std::string high = bucket.descriptor.range.high;
-  return buckets_.emplace(std::move(high), std::move(bucket)).first->second;
+  bound_bytes_ += CountBoundBytes(high);
+  OwnedBucket& added = buckets_.emplace(std::move(high), std::move(bucket)).first->second;
+  SetSlots(added, added.descriptor.slots);
+  if (added.is_active) active_buckets_.insert(&added);
+  return added;
 }
 
 void BucketTable::RemoveBuckets(const KeyRange& range) {
-  buckets_.erase(buckets_.upper_bound(range.low), buckets_.upper_bound(range.high));
+  const auto end = buckets_.upper_bound(range.high);
+  for (auto entry = buckets_.upper_bound(range.low); entry != end; entry = buckets_.erase(entry)) {
+    bound_bytes_ -= CountBoundBytes(entry->first);
+    spread_buckets_.erase(&entry->second);
+    active_buckets_.erase(&entry->second);
+  }
 }
 
 }  // namespace rpstore::bucket

@@ -3,7 +3,9 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include <boost/iterator/transform_iterator.hpp>
@@ -28,6 +30,7 @@ struct OwnedBucket {
   RateMeter write_rate;
   RateMeter read_rate;  // Of the pinned intervals that start in this bucket.
   RateMeter sent_byte_rate;
+  bool is_active = false;  // See BucketTable::MarkActive.
   std::optional<TimePoint> arrival_time;
   std::optional<TimePoint> split_time;
   std::int64_t bytes_until_size_check = 0;
@@ -45,11 +48,21 @@ class BucketTable {
   struct GetBucket {
     OwnedBucket& operator()(Map::value_type& entry) const { return entry.second; }
   };
+  struct HasLowerBound {
+    bool operator()(const OwnedBucket* left, const OwnedBucket* right) const {
+      return left->descriptor.range.high < right->descriptor.range.high;
+    }
+  };
+  using Subset = std::set<OwnedBucket*, HasLowerBound>;
   using Iterator = boost::transform_iterator<GetBucket, Map::iterator>;
 
  public:
   // An ascending view of buckets.
   using Buckets = boost::iterator_range<Iterator>;
+
+  BucketTable() = default;
+  BucketTable(BucketTable&&) = default;
+  BucketTable& operator=(BucketTable&&) = default;
 
   // Returns the bucket whose range contains `key`, whatever its slots.
   OwnedBucket* FindBucketAt(std::string_view key) const;
@@ -64,7 +77,20 @@ class BucketTable {
   bool IsOwned(const KeyRange& range, SlotMask slots) const;
   bool IsBucketBound(std::string_view key) const;
   std::size_t size() const { return buckets_.size(); }
+  // Returns the total size of the buckets' high bounds, without the end key.
+  std::uint64_t bound_bytes() const { return bound_bytes_; }
 
+  // These two return subsets in ascending order, in a time that depends only on their size.
+  // Returns the buckets that lack a slot.
+  std::vector<const OwnedBucket*> ListSpreadBuckets() const;
+  // Returns the buckets that have been marked, until their rates have decayed.
+  std::vector<const OwnedBucket*> ListActiveBuckets(TimePoint now) const;
+  // Call after adding an event to one of the bucket's rates.
+  void MarkActive(OwnedBucket& bucket) const {
+    if (!std::exchange(bucket.is_active, true)) active_buckets_.insert(&bucket);
+  }
+
+  void SetSlots(OwnedBucket& bucket, SlotMask slots);
   OwnedBucket& AddBucket(OwnedBucket bucket);
   // Removes the buckets of `range`, which consists of whole buckets.
   void RemoveBuckets(const KeyRange& range);
@@ -72,6 +98,9 @@ class BucketTable {
  private:
   // Keyed by the high bound. Constness covers the set of buckets, not their local statistics.
   mutable Map buckets_;
+  Subset spread_buckets_;
+  mutable Subset active_buckets_;
+  std::uint64_t bound_bytes_ = 0;
 };
 
 }  // namespace rpstore::bucket

@@ -23,7 +23,7 @@ void AddReceivedBucket(ApplyContext& context, const BucketDescriptor& received) 
       SetHandoffPhase(state, bucket.attempt, OutgoingHandoff::Phase::kAborted);
       context.runtime.HitProbe("handoff.aborted_by_gather");
     }
-    bucket.descriptor.slots |= received.slots;
+    state.buckets.SetSlots(bucket, bucket.descriptor.slots | received.slots);
     bucket.descriptor.epoch = std::max(bucket.descriptor.epoch + 1, received.epoch);
     gathered.Add(bucket.descriptor.range);
     context.runtime.HitProbe("handoff.slots_gathered");
@@ -69,12 +69,12 @@ void RemoveOwnedRegion(GroupState& state, const KeyRegion& region) {
   CutAtBounds(state, region.range);
   std::vector<KeyRange> emptied_ranges;
   for (OwnedBucket& bucket : state.buckets.GetOverlapping(region.range)) {
-    SlotMask& slots = bucket.descriptor.slots;
+    const SlotMask slots = bucket.descriptor.slots;
     const double kept_fraction = static_cast<double>((slots - region.slots).size()) / slots.size();
     bucket.write_rate.Scale(kept_fraction);
     bucket.sent_byte_rate.Scale(kept_fraction);
-    slots -= region.slots;
-    if (slots.empty()) emptied_ranges.push_back(bucket.descriptor.range);
+    state.buckets.SetSlots(bucket, slots - region.slots);
+    if (bucket.descriptor.slots.empty()) emptied_ranges.push_back(bucket.descriptor.range);
   }
   for (const KeyRange& range : emptied_ranges) state.buckets.RemoveBuckets(range);
 }

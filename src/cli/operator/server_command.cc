@@ -77,8 +77,7 @@ NodeOptions MakeNodeOptions(const ServerFlags& flags, std::size_t index, HostId 
     return ReadResidentBytes() > limit_bytes / 5 * 4;
   };
   options.storage.max_open_files =
-      std::clamp<std::size_t>(GetDescriptorBudget().max_segment_files / flags.thread_count, 1,
-                              options.storage.max_open_files);
+      std::max<std::size_t>(GetDescriptorBudget().max_segment_files / flags.thread_count, 1);
   return options;
 }
 

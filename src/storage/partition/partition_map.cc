@@ -21,7 +21,7 @@ void Partition::SetRuns(RunList runs) {
 
 PartitionMap::PartitionMap(const std::vector<PartitionRuns>& partitions) {
   for (const PartitionRuns& stored : partitions) {
-    Partition& partition = partitions_[stored.range.low];
+    Partition& partition = MarkForRecount(partitions_[stored.range.low]);
     partition.range = stored.range;
     partition.SetRuns(*stored.runs);
     for (const Run& run : partition.runs()) last_sequence_ = std::max(last_sequence_, run.sequence);
@@ -32,14 +32,14 @@ Partition& PartitionMap::Find(std::string_view key) {
   if (last_found_ == nullptr || !last_found_->range.Contains(key)) {
     last_found_ = &std::prev(partitions_.upper_bound(key))->second;
   }
-  return *last_found_;
+  return MarkForRecount(*last_found_);
 }
 
 void PartitionMap::AddBoundary(std::string_view key) {
   if (key >= GetEndKey()) return;
   Partition& left = Find(key);
   if (left.range.low == key) return;
-  Partition& right = partitions_[std::string(key)];
+  Partition& right = MarkForRecount(partitions_[std::string(key)]);
   right.range = {std::string(key), left.range.high};
   left.range.high = key;
   right.memtable = left.memtable.SplitAt(key);
@@ -50,13 +50,16 @@ void PartitionMap::AddBoundary(std::string_view key) {
 void PartitionMap::RemoveBoundary(std::string_view key) {
   const auto position = partitions_.find(key);
   if (position == partitions_.end() || position == partitions_.begin()) return;
+  RecountBytes();
   Partition& right = position->second;
-  Partition& left = std::prev(position)->second;
+  Partition& left = MarkForRecount(std::prev(position)->second);
+  counted_bytes_ -= right.counted_bytes_;
   left.range.high = right.range.high;
   left.memtable.Append(std::move(right.memtable));
   for (const Run& run : right.runs()) left.GetMutableRuns().AddRun(run);
   partitions_.erase(position);
   last_found_ = nullptr;
+  next_estimated_ = partitions_.end();
 }
 
 std::vector<Partition*> PartitionMap::ListBatchFrom(const std::string& key) {
@@ -87,9 +90,28 @@ void PartitionMap::ReplaceRuns(const KeyRange& range, SequenceInterval sequences
   }
 }
 
+void PartitionMap::RecountBytes() {
+  for (Partition* partition : recount_queue_) {
+    counted_bytes_ -= std::exchange(partition->counted_bytes_, partition->raw_bytes());
+    counted_bytes_ += partition->counted_bytes_;
+    partition->needs_recount_ = false;
+  }
+  recount_queue_.clear();
+}
+
 std::uint64_t PartitionMap::EstimateBytes(const KeyRange& range) {
+  if (range.empty()) return 0;
+  if (range.low.empty() && range.high >= GetEndKey()) {
+    RecountBytes();
+    return counted_bytes_;
+  }
+  auto& next = next_estimated_;
+  if (next == partitions_.end() || next->first != range.low) {
+    next = std::prev(partitions_.upper_bound(range.low));
+  }
   std::uint64_t raw_bytes = 0;
-  for (Partition& partition : FindOverlapping(range)) {
+  for (; next != partitions_.end() && next->first < range.high; ++next) {
+    const Partition& partition = next->second;
     if (range.Covers(partition.range)) {
       raw_bytes += partition.raw_bytes();
     } else {

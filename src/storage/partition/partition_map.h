@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include <boost/range/adaptor/transformed.hpp>
@@ -42,24 +43,42 @@ class Partition {
   std::optional<PartitionFilter> filter;  // Built by lookups; reset when the runs change.
 
  private:
+  friend class PartitionMap;
+
+  std::uint64_t counted_bytes_ = 0;  // Its part of PartitionMap::counted_bytes_.
+  bool needs_recount_ = false;
   std::shared_ptr<RunList> runs_ = std::make_shared<RunList>();
   bool pinned_ = false;
 };
 
 // The partitions that tile the key space of one store. Performs no I/O.
+//
+// A caller may change a partition only until the next call of EstimateBytes or RemoveBoundary. It
+// must then obtain the partition again, so that the total size counts the change.
 class PartitionMap {
+  using Map = std::map<std::string, Partition, std::less<>>;
+  struct GetPartition {
+    Partition& operator()(Map::value_type& entry) const {
+      return map->MarkForRecount(entry.second);
+    }
+    PartitionMap* map;
+  };
+
  public:
   // `partitions` must tile the key space in ascending order.
   explicit PartitionMap(const std::vector<PartitionRuns>& partitions);
+  PartitionMap(const PartitionMap&) = delete;
+  PartitionMap& operator=(const PartitionMap&) = delete;
 
   // `key` must be below GetEndKey().
   Partition& Find(std::string_view key);
   // Both return an iterable of partitions in ascending order.
-  auto GetAll() { return partitions_ | boost::adaptors::transformed(&GetPartition); }
+  auto GetAll() { return partitions_ | boost::adaptors::transformed(GetPartition{this}); }
   auto FindOverlapping(const KeyRange& range) {
     const auto end = partitions_.lower_bound(range.high);
     const auto begin = range.empty() ? end : std::prev(partitions_.upper_bound(range.low));
-    return boost::make_iterator_range(begin, end) | boost::adaptors::transformed(&GetPartition);
+    return boost::make_iterator_range(begin, end) |
+           boost::adaptors::transformed(GetPartition{this});
   }
   // Returns the partition of `key` and as many successors as the event loop can inspect at once.
   std::vector<Partition*> ListBatchFrom(const std::string& key);
@@ -75,15 +94,22 @@ class PartitionMap {
   RunSequence AllocateSequence() { return ++last_sequence_; }
   RunSequence last_sequence() const { return last_sequence_; }
 
+  // For all keys, it visits only the partitions that were accessed since the previous such call.
   std::uint64_t EstimateBytes(const KeyRange& range);
   std::vector<PartitionRuns> PinAllRuns();
 
  private:
-  static Partition& GetPartition(std::pair<const std::string, Partition>& entry) {
-    return entry.second;
+  Partition& MarkForRecount(Partition& partition) {
+    if (!std::exchange(partition.needs_recount_, true)) recount_queue_.push_back(&partition);
+    return partition;
   }
+  void RecountBytes();
 
-  std::map<std::string, Partition, std::less<>> partitions_;  // By lower bound.
+  Map partitions_;  // By lower bound.
+  std::uint64_t counted_bytes_ = 0;
+  std::vector<Partition*> recount_queue_;
+  // Follows the last estimated partition, since callers usually estimate them in ascending order.
+  Map::iterator next_estimated_ = partitions_.end();
   Partition* last_found_ = nullptr;
   RunSequence last_sequence_ = 0;
 };
