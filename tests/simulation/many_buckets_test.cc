@@ -1,0 +1,79 @@
+// Groups and nodes with more buckets than one round of periodic work, or one report, covers.
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "index/descriptor_publisher.h"
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ManyBucketsTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kBucketCount = 2300;
+
+  static std::string MakeKey(std::size_t index) { return fmt::format("K{:06}", index); }
+
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    client_ = &cluster_.AddClient();
+    cluster_.world().RunFor(10s);
+  }
+
+  // The write rate is too low to move any of them to another group, and no two can merge.
+  void CreateBuckets() {
+    for (std::size_t index = 0; index < kBucketCount;) {
+      std::vector<Mutation> batch;
+      while (batch.size() < 20) {
+        batch.push_back({Mutation::Kind::kPut, MakeKey(index++), std::string(3100, 'v')});
+      }
+      for (const Status& status : client_->Write(batch)) ASSERT_TRUE(status.ok());
+      cluster_.world().RunFor(1s);
+    }
+    ASSERT_EQ(CountBuckets(), kBucketCount);
+  }
+
+  std::size_t CountBuckets() const { return cluster_.FindLeader("")->GetBucketCount(); }
+
+  SimCluster cluster_{{.configure_node = UseDefaultLimits}};
+  SimClient* client_ = nullptr;
+};
+
+TEST_F(ManyBucketsTest, BucketsBeyondTheFirstBatchOfASweepMerge) {
+  CreateBuckets();
+  // The erased buckets span the end of the first batch.
+  ASSERT_TRUE(client_->EraseRange({MakeKey(2000), MakeKey(kBucketCount)}).ok());
+  EXPECT_TRUE(cluster_.world().RunUntil([&] { return CountBuckets() <= 2001; }, 90s));
+}
+
+TEST_F(ManyBucketsTest, ListingFillsAPageFromOneGroup) {
+  CreateBuckets();
+  const nlohmann::json page = client_->Administer("buckets", {{"limit", 2000}}).value();
+  ASSERT_GE(page["buckets"].size(), 1500);
+  for (std::size_t index = 1; index < page["buckets"].size(); ++index) {
+    ASSERT_EQ(page["buckets"][index]["low"], page["buckets"][index - 1]["high"]);
+  }
+}
+
+TEST_F(ManyBucketsTest, IndexKeepsAsManyEntriesAsTheNodeHasMemoryForBuckets) {
+  constexpr std::size_t kEntryCount = 70'000;
+  const NodeContext& node = cluster_.node(0)->context();
+  IndexContext index{node.runtime, node.transport, node.membership, node.buckets};
+  const GroupId group = cluster_.FindLeader("")->replica().group();
+  for (std::size_t key = 0; key < kEntryCount;) {
+    std::vector<BucketDescriptor> descriptors;
+    for (; descriptors.size() < 1000; ++key) {
+      descriptors.push_back({{MakeKey(key), MakeKey(key + 1)}, Epoch{100}, group});
+    }
+    PublishToPage(index, KeyRange::All(), descriptors, /*relayed=*/true);
+  }
+  cluster_.world().RunFor(1500ms);
+  EXPECT_GE(cluster_.node(1)->context().metrics.GetGauge("index_entries", "").Value(), kEntryCount);
+}
+
+}  // namespace
+}  // namespace rpstore
