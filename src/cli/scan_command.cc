@@ -1,17 +1,17 @@
 // The scan command.
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <algorithm>
 
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/range_flags.h"
-#include "transfer/record_columns.h"
+#include "cli/scan_printer.h"
+#include "client/client_workers.h"
+#include "query/column_splitter.h"
 #include "transfer/record_output.h"
 #include "transfer/scan_query.h"
 #include "transfer/time_parsing.h"
@@ -21,103 +21,11 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// A result with at most this many key and value bytes is printed only if it is complete.
-constexpr std::size_t kMaxWithheldBytes = std::size_t{64} << 20;
-constexpr std::size_t kOutputChunkBytes = std::size_t{64} << 10;
-constexpr int kPipeBytes = 1 << 20;
-constexpr std::size_t kMaxKeyColumnWidth = 72;
-
 struct ScanArguments {
   ScanQuery query;
   Base64Bounds base64_bounds;
   std::string format = "table";
-  std::optional<std::string> columns;
-  bool count = false;
   bool stats = false;
-};
-
-class ScanPrinter {
- public:
-  // `columns` is optional, and requires the format csv.
-  ScanPrinter(const std::string& format, std::unique_ptr<RecordColumns> columns)
-      : is_csv_(format == "csv"), is_table_(format == "table"), columns_(std::move(columns)) {}
-
-  Status AddBatch(ScanResult batch) {
-    for (const Record& record : batch.records) {
-      total_bytes_ += record.key.size() + record.value.size();
-      if (has_printed_) continue;
-      key_width_ = std::max(key_width_, record.key.size());
-      if (columns_) columns_->DiscoverColumns(record);
-    }
-    withheld_batches_.push_back(std::move(batch));
-    return total_bytes_ > kMaxWithheldBytes ? PrintWithheldBatches() : Status::Ok();
-  }
-
-  // Ends the output of a complete result.
-  Status Finish() {
-    RP_RETURN_IF_ERROR(PrintWithheldBatches());
-    return columns_ ? columns_->CheckSelectedColumns() : Status::Ok();
-  }
-
-  bool has_printed() const { return has_printed_; }
-
- private:
-  Status PrintWithheldBatches() {
-    if (!std::exchange(has_printed_, true)) {
-      // With the default capacity of a pipe, this process and its reader would take turns.
-      if (total_bytes_ > kPipeBytes) fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);
-      RP_RETURN_IF_ERROR(AppendHeader());
-    }
-    for (const ScanResult& batch : std::exchange(withheld_batches_, {})) {
-      for (const Record& record : batch.records) {
-        AppendRecord(record);
-        if (buffer_.size() >= kOutputChunkBytes) RP_RETURN_IF_ERROR(FlushBuffer());
-      }
-    }
-    return FlushBuffer();
-  }
-
-  Status AppendHeader() {
-    if (columns_) {
-      RP_RETURN_IF_ERROR(columns_->FinishDiscovery(total_bytes_ > kMaxWithheldBytes));
-      AppendCsvCells(columns_->GetNames(), buffer_);
-    } else if (is_csv_) {
-      AppendRecord({"key", "value"});
-    } else if (is_table_ && total_bytes_ > 0) {
-      key_width_ = std::min(key_width_, kMaxKeyColumnWidth);
-      AppendRecord({"KEY", "VALUE"});
-    }
-    return Status::Ok();
-  }
-
-  void AppendRecord(const Record& record) {
-    if (columns_) return AppendCsvCells(columns_->GetCells(record), buffer_);
-    if (is_csv_) return AppendCsvRow(record, buffer_);
-    if (is_table_) {
-      const std::size_t value_offset = buffer_.size() + key_width_;
-      AppendPrintable(record.key, buffer_);
-      buffer_.resize(std::max(buffer_.size(), value_offset) + 2, ' ');
-      AppendPrintable(record.value, buffer_);
-    } else {
-      AppendJsonRecord(record, buffer_);
-    }
-    buffer_ += '\n';
-  }
-
-  Status FlushBuffer() {
-    Status status = WriteStandardOutput(buffer_);
-    buffer_.clear();
-    return status;
-  }
-
-  const bool is_csv_;
-  const bool is_table_;
-  const std::unique_ptr<RecordColumns> columns_;
-  std::vector<ScanResult> withheld_batches_;
-  std::size_t total_bytes_ = 0;
-  std::size_t key_width_ = std::string_view("KEY").size();
-  bool has_printed_ = false;
-  std::string buffer_;
 };
 
 bool HasSeveralRoutes(const ScanOptions& options) {
@@ -174,13 +82,34 @@ void PrintStats(ScanStats stats, Clock::duration output_duration) {
   PrintDiagnostic(json.dump());
 }
 
-// Returns null without --columns.
-Result<std::unique_ptr<RecordColumns>> CreateColumns(const ScanArguments& arguments) {
-  if (!arguments.columns) return nullptr;
-  if (arguments.format != "csv") {
-    return MakeError(StatusCode::kInvalidArgument, "--columns requires --format csv");
+// Returns the columns of the first records of a scan, whose projection has hidden them.
+std::string ListSampleColumns(Client& client, ScanOptions options) {
+  constexpr std::uint64_t kSampleRecords = 100;
+  options.members.reset();
+  options.limit = std::min(options.limit.value_or(kSampleRecords), kSampleRecords);
+  const ScanResult sample = client.Scan(std::move(options)).value_or(ScanResult());
+  query::ColumnSplitter splitter({}, /*selects_all=*/true, absl::UTCTimeZone());
+  splitter.SplitRecords(sample.records, 0);
+  query::RequiredColumns columns = splitter.TakeRequiredColumns();
+  columns.has_other_value = true;
+  std::vector<std::string> names = columns.ListNames();
+  if (!columns.has_other_key) names.insert(names.end() - 1, "key");
+  std::string text;
+  AppendPrintable(fmt::to_string(fmt::join(names, ", ")), text);
+  return text;
+}
+
+// The name of an absent column is probably misspelled, unless conditions chose the records.
+Status CheckAbsentColumns(Client& client, const ScanOptions& options, const ScanPrinter& printer) {
+  for (const std::string& name : printer.ListAbsentColumns()) {
+    if (options.where.empty()) {
+      return MakeStatus(StatusCode::kInvalidArgument,
+                        "no record has the column \"{}\"; the first records have {}", name,
+                        ListSampleColumns(client, options));
+    }
+    PrintDiagnostic(fmt::format("No matching record has the column \"{}\"", name));
   }
-  return RecordColumns::Create(*arguments.columns, arguments.query.time_zone);
+  return Status::Ok();
 }
 
 Status RunScan(Client& client, const ScanArguments& arguments) {
@@ -192,20 +121,19 @@ Status RunScan(Client& client, const ScanArguments& arguments) {
   if (!resolved->time_range_description.empty()) {
     PrintDiagnostic(fmt::format("Scanning {}", resolved->time_range_description));
   }
-  Result<std::unique_ptr<RecordColumns>> columns = CreateColumns(arguments);
-  if (!columns) return columns.error();
-  ScanPrinter printer(arguments.format, std::move(*columns));
+  const std::unique_ptr<ScanPrinter> printer =
+      ScanPrinter::Create(arguments.format, resolved->table, ClientWorkers::GetParallelFor(client));
   Status output_status;
   Clock::duration output_duration{};
   const ScanEnd end = client.ScanStream(resolved->options, [&](ScanResult batch) {
     const Clock::time_point output_start_time = Clock::now();
-    if (!arguments.count) output_status = printer.AddBatch(std::move(batch));
-    if (printer.has_printed()) output_duration += Clock::now() - output_start_time;
+    if (!query.counts_only) output_status = printer->AddBatch(std::move(batch));
+    if (printer->HasPrinted()) output_duration += Clock::now() - output_start_time;
     return output_status.ok();
   });
   RP_RETURN_IF_ERROR(output_status);
   if (!end.status.ok() && arguments.stats) PrintStats(end.stats, output_duration);
-  if (!end.status.ok() && printer.has_printed() && end.resume) {
+  if (!end.status.ok() && printer->HasPrinted() && end.resume) {
     return MakeStatus(
         end.status.code(), "{}. The output is incomplete; to resume, {} range options with {}",
         end.status.message(),
@@ -213,8 +141,9 @@ Status RunScan(Client& client, const ScanArguments& arguments) {
         FormatResumeOptions(*end.resume));
   }
   RP_RETURN_IF_ERROR(end.status);
-  RP_RETURN_IF_ERROR(arguments.count ? WriteStandardOutput(fmt::format("{}\n", end.stats.records))
-                                     : printer.Finish());
+  RP_RETURN_IF_ERROR(CheckAbsentColumns(client, resolved->options, *printer));
+  RP_RETURN_IF_ERROR(query.counts_only ? WriteStandardOutput(fmt::format("{}\n", end.stats.records))
+                                       : printer->Finish());
   if (arguments.stats) PrintStats(end.stats, output_duration);
   return Status::Ok();
 }
@@ -230,11 +159,18 @@ void AddScanCommand(Command& root) {
   command.AddFlag("--require-time", &query.require_time,
                   "Omit keys without a time, as --since and --until do");
   command.AddChoice("--format", &arguments->format, {"table", "jsonl", "csv"}, "Output format");
-  command.AddOption("--columns", &arguments->columns,
-                    "CSV columns from the key and the JSON value: all, or such as time,id,depot");
+  command.AddRepeatedOption("--where", &query.where,
+                            "Only records that match, such as event=damaged,lost or 'grams>=1000'; "
+                            "repeat it for several that must all hold");
+  command.AddOption("--columns", &query.columns,
+                    "Columns from the key and the JSON value: all, or such as time,id,depot");
+  command.AddOption("--group-by", &query.group_by,
+                    "Count the records for each combination of these columns, such as route,depot");
+  command.AddOption("--interval", &query.interval,
+                    "Count the records for each interval of this length, such as 15m or 1d");
   arguments->base64_bounds.AddTo(command);
   for (const char* name : {"--from-base64", "--to-base64"}) command.AllowEmptyValue(name);
-  command.AddFlag("--count", &arguments->count, "Print only the number of records");
+  command.AddFlag("--count", &query.counts_only, "Print only the number of records");
   command.AddFlag("--stats", &arguments->stats, "End standard error with statistics as JSON");
   SetClientAction(command, [arguments](Client& client) { return RunScan(client, *arguments); });
 }

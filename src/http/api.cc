@@ -34,22 +34,22 @@ struct Endpoint {
   Role required_role;
   std::vector<std::string> parameter_names;
   Status (*handle)(ApiCall&);
-  std::string list_parameter_name;  // The one that may be repeated, if any.
+  std::vector<std::string> list_parameter_names;  // Those that may be repeated.
 };
 
 const std::vector<Endpoint>& GetEndpoints() {
   static const std::vector<std::string> kKeyNames = {"key", "route", "time", "id"};
   static const std::vector<std::string> kWriteNames = {"key", "route", "time", "id", "deadline"};
   static const std::vector<std::string> kScanNames = {
-      "from",      "to",           "prefix",     "route",    "since",    "until",
-      "time_zone", "limit",        "reverse",    "format",   "columns",  "count",
-      "timeout",   "require_time", "from_route", "to_route", "continued"};
+      "from",       "to",       "prefix",    "route",   "since",    "until",    "time_zone",
+      "limit",      "reverse",  "format",    "columns", "count",    "timeout",  "require_time",
+      "from_route", "to_route", "continued", "where",   "group_by", "interval", "cells"};
   static const std::vector<Endpoint> kEndpoints = {
       {"GET", "/v1/record", Role::kReader, kKeyNames, GetRecord},
       {"POST", "/v1/record", Role::kInserter, kWriteNames, WriteRecord},
       {"PUT", "/v1/record", Role::kWriter, kWriteNames, WriteRecord},
       {"DELETE", "/v1/record", Role::kWriter, kWriteNames, WriteRecord},
-      {"GET", "/v1/records", Role::kReader, kScanNames, ScanRecords, "route"},
+      {"GET", "/v1/records", Role::kReader, kScanNames, ScanRecords, {"route", "where"}},
       {"POST", "/v1/records", Role::kInserter, {"deadline"}, WriteRecords},
       {"DELETE", "/v1/records", Role::kAdmin, {"from", "to", "deadline"}, EraseRecords},
       {"GET", "/v1/status", Role::kReader, {}, InspectCluster},
@@ -71,7 +71,7 @@ Result<const Endpoint*> ResolveEndpoint(HttpRequest& request) {
   if (request.caller.role < endpoint->required_role) {
     return MakeError(MakeRoleError(request.caller.role, endpoint->required_role));
   }
-  Status status = ExtractListParameter(request, endpoint->list_parameter_name);
+  Status status = ExtractListParameters(request, endpoint->list_parameter_names);
   if (status.ok()) status = NormalizeFields(request.parameters, endpoint->parameter_names);
   if (!status.ok()) return MakeError(status);
   return &*endpoint;

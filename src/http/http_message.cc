@@ -98,9 +98,9 @@ Status ParseTarget(const std::string& target, HttpRequest& request) {
   return Status::Ok();
 }
 
-Status ExtractListParameter(HttpRequest& request, const std::string& list_name) {
+Status ExtractListParameters(HttpRequest& request, const std::vector<std::string>& list_names) {
   const auto is_list = [&](const std::string& name) {
-    return !list_name.empty() && absl::StripSuffix(name, kBase64Suffix) == list_name;
+    return absl::c_linear_search(list_names, absl::StripSuffix(name, kBase64Suffix));
   };
   std::vector<std::pair<std::string, std::string>> elements;
   absl::c_copy_if(request.parameters, std::back_inserter(elements),
@@ -111,9 +111,10 @@ Status ExtractListParameter(HttpRequest& request, const std::string& list_name) 
     if (!is_list(name)) {
       return MakeStatus(StatusCode::kInvalidArgument, "parameter \"{}\" is repeated", name);
     }
+    const std::string list_name(absl::StripSuffix(name, kBase64Suffix));
     Result<std::string> value = name == list_name ? text : DecodeBase64Field(list_name, text);
     if (!value) return value.error();
-    request.list_values.push_back(std::move(*value));
+    request.lists[list_name].push_back(std::move(*value));
     request.parameters.erase(name);
   }
   return Status::Ok();

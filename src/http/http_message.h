@@ -27,7 +27,7 @@ struct HttpRequest {
   Fields parameters;
   // The second and later occurrences of a parameter, which few endpoints accept.
   std::vector<std::pair<std::string, std::string>> repeated_parameters;
-  std::vector<std::string> list_values;  // Of the endpoint's list parameter, if it has one.
+  std::map<std::string, std::vector<std::string>> lists;  // The parameters that may be repeated.
   std::string body;
   Caller caller;
   // Covers `body` and its parsed forms. A handler must grow it before it builds a large response.
@@ -72,9 +72,9 @@ HttpResponse MakeErrorResponse(const Status& status);
 
 // Fills the path and parameters of `request` from a request target.
 Status ParseTarget(const std::string& target, HttpRequest& request);
-// Moves each value of the parameters `list_name` and `list_name`_base64 to `list_values`, unless
-// `list_name` is empty. Refuses every other repeated parameter.
-Status ExtractListParameter(HttpRequest& request, const std::string& list_name);
+// Moves each value of the parameters NAME and NAME_base64 to `lists`, for each of `list_names`.
+// Refuses every other repeated parameter.
+Status ExtractListParameters(HttpRequest& request, const std::vector<std::string>& list_names);
 // Appends "name=value" with percent-encoding, after a '&' unless `query` is empty.
 void AppendQueryParameter(std::string_view name, std::string_view value, std::string& query);
 

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "http/counting_call.h"
 #include "http/endpoints.h"
 #include "http/scan_response.h"
 
@@ -21,27 +22,24 @@ constexpr std::size_t kMaxScanBytes = std::size_t{32} << 20;
 // A scan that has received nothing for this long yields its memory to waiting requests.
 constexpr std::chrono::seconds kStallTime{1};
 constexpr std::chrono::minutes kMaxTimeout{5};
-constexpr std::chrono::seconds kDefaultCountTimeout{30};
 
-struct ScanParameters {
-  ResolvedScanQuery query;
-  ScanFormat format = ScanFormat::kJson;
-  std::unique_ptr<RecordColumns> columns;
-  std::optional<ScanPager> pager;
-};
-
-Status ParseQuery(const HttpRequest& request, ScanParameters& parameters) {
+Status ParseQuery(HttpRequest& request, ScanParameters& parameters) {
   const Fields& fields = request.parameters;
   ScanQuery query{.from = FindField(fields, "from"),
                   .to = FindField(fields, "to"),
                   .prefix = FindField(fields, "prefix"),
-                  .routes = request.list_values,
+                  .routes = request.lists["route"],
                   .from_route = FindField(fields, "from_route"),
                   .to_route = FindField(fields, "to_route"),
                   .since = FindField(fields, "since"),
                   .until = FindField(fields, "until"),
                   .time_zone = fields.at("time_zone"),
-                  .suggests_flags = false};
+                  .suggests_flags = false,
+                  .where = request.lists["where"],
+                  .columns = FindField(fields, "columns"),
+                  .group_by = FindField(fields, "group_by"),
+                  .interval = FindField(fields, "interval"),
+                  .counts_only = parameters.format == ScanFormat::kCount};
   if (fields.contains("limit") && !absl::SimpleAtoi(fields.at("limit"), &query.limit.emplace())) {
     return MakeStatus(StatusCode::kInvalidArgument, "limit \"{}\" is not a non-negative integer",
                       fields.at("limit"));
@@ -72,13 +70,14 @@ Status ParseOutputOptions(const Fields& fields, ScanParameters& parameters) {
   bool counts_only = false;
   RP_RETURN_IF_ERROR(ParseBoolean(fields, "count", counts_only));
   if (counts_only) parameters.format = ScanFormat::kCount;
+  // Compatibility with 0.6.0: it refuses `continued`, and so cannot answer a page without `next`.
   bool is_continued = false;
   RP_RETURN_IF_ERROR(ParseBoolean(fields, "continued", is_continued));
-  if (counts_only || !fields.contains("columns")) return Status::Ok();
-  auto columns = RecordColumns::Create(fields.at("columns"), fields.at("time_zone"));
-  if (!columns) return columns.error();
-  parameters.columns = std::move(*columns);
-  if (is_continued) parameters.columns->AllowAbsentColumns();
+  const std::string cells = FindField(fields, "cells").value_or("typed");
+  if (cells != "typed" && cells != "text") {
+    return MakeStatus(StatusCode::kInvalidArgument, "cells \"{}\" is not typed or text", cells);
+  }
+  if (cells == "text") parameters.cells = JsonCells::kText;
   return Status::Ok();
 }
 
@@ -92,15 +91,12 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
         memory_(call.request.memory),
         respond_(call.respond),
         timeout_(parameters.query.options.timeout),
-        counts_only_(parameters.format == ScanFormat::kCount),
-        builder_(std::make_unique<ScanResponseBuilder>(parameters.query, parameters.format,
-                                                       std::move(parameters.columns),
-                                                       std::move(parameters.pager), *memory_)) {}
+        builder_(std::make_unique<ScanResponseBuilder>(std::move(parameters), *memory_)) {}
 
   // These two run on the client's I/O thread. Each batch is formatted while the next is fetched.
   bool OnBatch(ScanResult batch) {
     last_batch_time_ = Clock::now();
-    admission_status_ = counts_only_ ? CountBatch(std::move(batch)) : QueueBatch(std::move(batch));
+    admission_status_ = QueueBatch(std::move(batch));
     return admission_status_.ok();
   }
 
@@ -115,7 +111,7 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   }
 
   void DiscardIfStalled() {
-    if (counts_only_ || Clock::now() - last_batch_time_.load() < kStallTime) return;
+    if (Clock::now() - last_batch_time_.load() < kStallTime) return;
     boost::asio::post(bulk_thread_, [self = shared_from_this()] {
       const std::lock_guard lock(self->builder_mutex_);
       // Without a builder, the reservation is empty or covers the response.
@@ -130,20 +126,11 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
     boost::asio::post(bulk_thread_, std::move(task));
   }
 
-  // A count has no size limit, and would otherwise outlive its caller by hours.
-  Status CountBatch(ScanResult batch) {
-    const Clock::duration timeout = timeout_.value_or(kDefaultCountTimeout);
-    if (Clock::now() - start_time_ <= timeout) return builder_->AddBatch(std::move(batch));
-    return MakeStatus(StatusCode::kUnavailable,
-                      "counting the records takes over {}; narrow the range or raise timeout",
-                      FormatDuration(timeout));
-  }
-
   Status QueueBatch(ScanResult batch) {
     for (const Record& record : batch.records)
       record_bytes_ += record.key.size() + record.value.size();
     record_count_ += batch.records.size();
-    if (record_bytes_ > kMaxScanBytes) return MakeSizeError(FormatSize(kMaxScanBytes));
+    if (record_bytes_ > kMaxScanBytes) return MakeResultSizeError(FormatSize(kMaxScanBytes));
     if (is_discarding_) return Status::Ok();
     // A batch is freed once it is formatted, so its reservation passes to the response.
     if (!memory_->TryGrowTo(GetBatchBytes())) {
@@ -170,11 +157,6 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
 
   std::size_t GetBatchBytes() const { return record_bytes_ + record_count_ * sizeof(Record); }
 
-  static Status MakeSizeError(const std::string& limit) {
-    return MakeStatus(StatusCode::kInvalidArgument,
-                      "the result exceeds {}; narrow the range or set a limit", limit);
-  }
-
   HttpResponse BuildResponse(const ScanEnd& end) {
     if (!end.status.ok()) return MakeErrorResponse(end.status);
     if (!admission_status_.ok()) return MakeErrorResponse(admission_status_);
@@ -186,7 +168,7 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
       DiscardRecordsLocked();
     }
     if (std::max(GetBatchBytes(), formatted_bytes_) > memory_->GetMaxBytes()) {
-      return MakeErrorResponse(MakeSizeError("the memory that this node has for one response"));
+      return MakeErrorResponse(MakeResultSizeError());
     }
     // The other records probably expand like the formatted ones. Doubling bounds the attempts if
     // not.
@@ -201,15 +183,13 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   const std::shared_ptr<MemoryReservation> memory_;
   const Responder respond_;
   const std::optional<std::chrono::milliseconds> timeout_;
-  const bool counts_only_;
-  const Clock::time_point start_time_ = Clock::now();
   // Confined to the I/O thread until OnEnd.
   Status admission_status_;
   std::size_t record_bytes_ = 0;
   std::size_t record_count_ = 0;
-  std::atomic<Clock::time_point> last_batch_time_ = start_time_;
+  std::atomic<Clock::time_point> last_batch_time_ = Clock::now();
   std::atomic<bool> is_discarding_ = false;
-  // Guards the rest. The I/O thread locks it only while the result is small. A count needs no lock.
+  // Guards the rest. The I/O thread locks it only while the result is small.
   std::mutex builder_mutex_;
   std::unique_ptr<ScanResponseBuilder> builder_;  // Null once discarded, and after the end.
   // Of the discarded builder.
@@ -223,12 +203,16 @@ Status ScanRecords(ApiCall& call) {
   Fields& fields = call.request.parameters;
   fields.emplace("time_zone", "UTC");
   ScanParameters parameters;
-  RP_RETURN_IF_ERROR(ParseQuery(call.request, parameters));
   RP_RETURN_IF_ERROR(ParseOutputOptions(fields, parameters));
-  ScanOptions options = parameters.query.options;
-  if (options.limit && parameters.format != ScanFormat::kCount)
-    parameters.pager.emplace(call.request, options);
-  options.stop_token = call.request.stop_token;
+  RP_RETURN_IF_ERROR(ParseQuery(call.request, parameters));
+  parameters.query.options.stop_token = call.request.stop_token;
+  const std::optional<query::TableQuery>& table = parameters.query.table;
+  if (parameters.format == ScanFormat::kCount || (table && table->has_groups())) {
+    StartCountingCall(call, std::move(parameters));
+    return Status::Ok();
+  }
+  const ScanOptions options = parameters.query.options;
+  if (options.limit) parameters.pager.emplace(call.request, options);
   const auto scan = std::make_shared<ScanCall>(call, std::move(parameters));
   call.request.memory->SetReclaimer([weak_scan = std::weak_ptr(scan)] {
     if (const auto running_scan = weak_scan.lock()) running_scan->DiscardIfStalled();

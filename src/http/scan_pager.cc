@@ -17,8 +17,9 @@ ScanPager::ScanPager(const HttpRequest& request, const ScanOptions& options)
     if (since) fields["since"] = FormatTimestamp(*since, absl::UTCTimeZone());
     if (until) fields["until"] = FormatTimestamp(*until, absl::UTCTimeZone());
   }
-  for (const std::string& route : request.list_values)
-    AppendQueryParameter("route", route, fixed_query_);
+  for (const auto& [name, values] : request.lists) {
+    for (const std::string& value : values) AppendQueryParameter(name, value, fixed_query_);
+  }
   for (const auto& [name, value] : fields) AppendQueryParameter(name, value, fixed_query_);
 }
 

@@ -1,7 +1,6 @@
 #include "http/scan_response.h"
 
 #include "base/error.h"
-#include "protocol/json_bytes.h"
 #include "transfer/record_output.h"
 
 namespace rpstore {
@@ -12,43 +11,69 @@ constexpr std::size_t kBodyPartCapacityBytes = kBodyPartBytes + kBodyPartBytes /
 
 }  // namespace
 
-ScanResponseBuilder::ScanResponseBuilder(const ResolvedScanQuery& query, ScanFormat format,
-                                         std::unique_ptr<RecordColumns> columns,
-                                         std::optional<ScanPager> pager, MemoryReservation& memory)
-    : format_(format), columns_(std::move(columns)), pager_(std::move(pager)), memory_(memory) {
+ScanResponseBuilder::ScanResponseBuilder(ScanParameters parameters, MemoryReservation& memory)
+    : format_(parameters.format),
+      cells_(parameters.cells),
+      zone_(parameters.query.table ? parameters.query.table->zone() : absl::UTCTimeZone()),
+      pager_(std::move(parameters.pager)),
+      memory_(memory) {
+  const auto& [options, time_range_description, table] = parameters.query;
   if (format_ == ScanFormat::kCsv) {
     response_.content_type = "text/csv; charset=utf-8";
+    if (!table) AppendCsvRow({"key", "value"}, *output_);
   } else {
-    AppendJsonMember("from", query.options.from, *output_ += '{');
-    if (query.options.to) AppendJsonMember("to", *query.options.to, *output_ += ',');
-    if (!query.time_range_description.empty()) {
+    AppendJsonMember("from", options.from, *output_ += '{');
+    if (options.to) AppendJsonMember("to", *options.to, *output_ += ',');
+    if (!time_range_description.empty()) {
       std::string description;
-      AppendPrintable(query.time_range_description, description);
+      AppendPrintable(time_range_description, description);
       AppendJsonMember("description", description, *output_ += ',');
     }
+    if (format_ == ScanFormat::kJson && !table) *output_ += ",\"records\":[";
   }
-  if (!columns_) AppendHeader();
+  if (!table || table->has_groups()) return;
+  encoder_.emplace(
+      *table,
+      query::TableEncoder<Rows>::Options{
+          .encode = [this](const auto& /*names*/, const auto& cells) { return FormatRows(cells); },
+          .may_keep_output =
+              [this](const Rows& rows) {
+                withheld_row_bytes_ += rows.GetCapacity();
+                return memory_.TryGrowTo(required_bytes_ + withheld_input_bytes_ +
+                                         withheld_row_bytes_);
+              }});
+  if (encoder_->has_fixed_columns()) AppendTableHeader(encoder_->names());
 }
 
 Status ScanResponseBuilder::AddBatch(ScanResult batch) {
   if (pager_) pager_->AddBatch(batch);
-  if (!columns_) return AppendRecords(batch);
-  for (const Record& record : batch.records) columns_->DiscoverColumns(record);
-  withheld_batches_.push_back(std::move(batch));
+  if (!encoder_) return AppendRecords(batch);
+  for (const Record& record : batch.records)
+    withheld_input_bytes_ += record.key.size() + record.value.size();
+  withheld_record_count_ += batch.records.size();
+  encoder_->AddBatch(std::move(batch));
+  return encoder_->has_fixed_columns() ? AppendWithheldRows() : Status::Ok();
+}
+
+Status ScanResponseBuilder::AddGroups(const std::vector<std::string>& names,
+                                      std::span<const query::CellTable> tables,
+                                      std::size_t table_bytes) {
+  required_bytes_ += table_bytes;
+  AppendTableHeader(names);
+  for (const query::CellTable& table : tables) RP_RETURN_IF_ERROR(AppendRows(FormatRows(table)));
   return Status::Ok();
 }
 
 Result<HttpResponse> ScanResponseBuilder::Finish() {
-  if (columns_) {
-    Status status = columns_->FinishDiscovery(/*has_more_records=*/false);
-    AppendHeader();
-    for (ScanResult& batch : withheld_batches_) {
-      if (status.ok()) status = AppendRecords(std::exchange(batch, {}));
-    }
-    if (!status.ok()) return MakeError(status);
+  if (encoder_ && !encoder_->has_fixed_columns()) {
+    encoder_->FixColumns(/*has_more_records=*/false);
+    AppendTableHeader(encoder_->names());
+    if (Status status = AppendWithheldRows(); !status.ok()) return MakeError(std::move(status));
   }
   if (format_ == ScanFormat::kJson) *output_ += "\n]";
   if (!binary_cells_.empty()) {
+    *output_ += ",\"binary_cells\":";
+    binary_cells_.front().front() = '[';
     for (std::string& part : binary_cells_) response_.further_body_parts.push_back(std::move(part));
     output_ = &response_.further_body_parts.emplace_back("]");
   }
@@ -63,16 +88,15 @@ Result<HttpResponse> ScanResponseBuilder::Finish() {
   return std::move(response_);
 }
 
-void ScanResponseBuilder::AppendHeader() {
+void ScanResponseBuilder::AppendTableHeader(const std::vector<std::string>& names) {
   if (format_ == ScanFormat::kCsv) {
-    columns_ ? AppendCsvCells(columns_->GetNames(), *output_)
-             : AppendCsvRow({"key", "value"}, *output_);
-  } else if (columns_) {
-    AppendJsonCells(columns_->GetNames(), *output_ += ",\"columns\":");
-    *output_ += ",\"rows\":[";
-  } else if (format_ == ScanFormat::kJson) {
-    *output_ += ",\"records\":[";
+    *output_ += FormatCsvHeader(names);
+    return;
   }
+  *output_ += ",\"columns\":";
+  for (const std::string& name : names)
+    AppendJsonString(name, *output_ += &name == names.data() ? '[' : ',');
+  *output_ += "],\"rows\":[";
 }
 
 Status ScanResponseBuilder::AppendRecords(const ScanResult& batch) {
@@ -82,11 +106,10 @@ Status ScanResponseBuilder::AppendRecords(const ScanResult& batch) {
   }
   for (const Record& record : batch.records) {
     if (format_ == ScanFormat::kCsv) {
-      columns_ ? AppendCsvCells(columns_->GetCells(record), *output_)
-               : AppendCsvRow(record, *output_);
+      AppendCsvRow(record, *output_);
     } else {
-      *output_ += record_count_++ == 0 ? "\n" : ",\n";
-      columns_ ? AppendJsonRow(columns_->GetCells(record)) : AppendJsonRecord(record, *output_);
+      if (record_count_++ > 0) *output_ += ',';
+      AppendJsonRecord(record, *output_ += '\n');
     }
     input_bytes_ += record.key.size() + record.value.size();
     if (output_->size() < kBodyPartBytes) continue;
@@ -101,21 +124,34 @@ Status ScanResponseBuilder::AppendRecords(const ScanResult& batch) {
   return Status::Ok();
 }
 
-// `rows` escapes the bytes of a cell that is not UTF-8, which a reader cannot undo.
-void ScanResponseBuilder::AppendJsonRow(std::span<const std::string_view> cells) {
-  AppendJsonCells(cells, *output_);
-  for (std::size_t column = 0; column < cells.size(); ++column) {
-    if (IsValidUtf8(cells[column])) continue;
-    const char* separator = binary_cells_.empty() ? ",\"binary_cells\":[" : ",";
-    if (binary_cells_.empty() || binary_cells_.back().size() >= kBodyPartBytes)
-      binary_cells_.emplace_back();
-    std::string& part = binary_cells_.back();
-    required_bytes_ -= part.empty() ? 0 : part.capacity();
-    part += fmt::format(R"({}{{"row":{},"column":{},)", separator, record_count_ - 1, column);
-    AppendJsonMember("value", cells[column], part);
-    part += '}';
-    required_bytes_ += part.capacity();
-  }
+ScanResponseBuilder::Rows ScanResponseBuilder::FormatRows(const query::CellTable& table) const {
+  Rows rows{format_ == ScanFormat::kCsv ? JsonRows{FormatCsvRows(table, zone_)}
+                                        : FormatJsonRows(table, zone_, cells_),
+            table.row_count()};
+  // Escapes have outgrown the estimate, and the string has doubled.
+  if (rows.text.rows.capacity() > rows.text.rows.size() * 5 / 4) rows.text.rows.shrink_to_fit();
+  rows.text.binary_cells.shrink_to_fit();
+  return rows;
+}
+
+Status ScanResponseBuilder::AppendRows(Rows rows) {
+  if (record_count_ == 0 && format_ == ScanFormat::kJson) rows.text.rows.front() = ' ';
+  record_count_ += rows.row_count;
+  required_bytes_ += rows.GetCapacity();
+  if (!memory_.TryGrowTo(required_bytes_)) return {StatusCode::kOverloaded, ""};
+  if (!rows.text.binary_cells.empty()) binary_cells_.push_back(std::move(rows.text.binary_cells));
+  output_ = &response_.further_body_parts.emplace_back(std::move(rows.text.rows));
+  return Status::Ok();
+}
+
+Status ScanResponseBuilder::AppendWithheldRows() {
+  const std::size_t first_row = record_count_;
+  Status status = encoder_->TakeOutputs([this](Rows rows) { return AppendRows(std::move(rows)); });
+  // After a failure, this is the share of the rows that were appended.
+  input_bytes_ += std::exchange(withheld_input_bytes_, 0) * (record_count_ - first_row) /
+                  std::max<std::size_t>(std::exchange(withheld_record_count_, 0), 1);
+  withheld_row_bytes_ = 0;
+  return status;
 }
 
 }  // namespace rpstore

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/key_region.h"
+#include "base/utf8.h"
 #include "rpstore/status.h"
 
 namespace rpstore {
@@ -15,7 +16,6 @@ namespace rpstore {
 
 inline constexpr char kBase64Suffix[] = "_base64";
 
-bool IsValidUtf8(std::string_view bytes);
 // Decodes `text`, the content of the field "<name>_base64", or returns kInvalidArgument.
 Result<std::string> DecodeBase64Field(std::string_view name, const std::string& text);
 void SetBytesField(nlohmann::json& object, const std::string& name, std::string_view bytes);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -8,8 +7,13 @@
 
 namespace rpstore {
 
-// Appends `text`, which must be UTF-8, as a JSON string.
+class TextWriter;
+
+// Both append a JSON string. Text that is not UTF-8 appears as by AppendPrintable.
 void AppendJsonString(std::string_view text, std::string& output);
+void AppendJsonText(std::string_view bytes, TextWriter& writer);
+// Continues the name of a JSON member with `_base64":"..."`.
+void AppendBase64Suffix(std::string_view bytes, TextWriter& writer);
 // Appends `"name":"text"`, or `"name_base64":"..."` if `bytes` is not UTF-8.
 void AppendJsonMember(std::string_view name, std::string_view bytes, std::string& output);
 // Appends an object with the members for the key and the value, and no line break. Lossless.
@@ -17,9 +21,6 @@ void AppendJsonRecord(const Record& record, std::string& output);
 
 // Appends the key and the value as one RFC 4180 row. Each cell passes through EscapeFormulas.
 void AppendCsvRow(const Record& record, std::string& output);
-void AppendCsvCells(std::span<const std::string_view> cells, std::string& output);
-// Appends a JSON array of strings. A cell that is not UTF-8 appears as by AppendPrintable.
-void AppendJsonCells(std::span<const std::string_view> cells, std::string& output);
 
 // Appends `bytes` for a terminal: control characters and bytes that are not UTF-8 become \xNN.
 void AppendPrintable(std::string_view bytes, std::string& output);

@@ -1,11 +1,13 @@
 #include "transfer/scan_query.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 
 #include "base/error.h"
+#include "base/units.h"
 #include "client/scan/route_filter.h"
 #include "transfer/record_input.h"
 #include "transfer/time_parsing.h"
@@ -138,6 +140,50 @@ Result<ResolvedScanQuery> ResolveRouteQuery(const ScanQuery& query, RouteSelecti
   return ResolvedScanQuery{std::move(scan), std::move(*description)};
 }
 
+// A time needs its date, since "time>=06:00" would read as a filter by the time of day.
+Result<Condition> ResolveCondition(const std::string& text, TimeParsingOptions options) {
+  Result<Condition> condition = ParseCondition(text);
+  if (!condition || condition->column != "time") return condition;
+  options.now.reset();
+  for (std::string& value : condition->values) {
+    const Result<Timestamp> time = ParseTimestamp(value, options);
+    if (!time) return MakeError(time.error().AddContext("the condition on time"));
+    value = FormatTimestamp(*time, absl::UTCTimeZone());
+  }
+  return condition;
+}
+
+std::vector<std::string> SplitNames(const std::optional<std::string>& text) {
+  if (!text) return {};
+  std::vector<std::string> names = absl::StrSplit(*text, ',');
+  for (std::string& name : names) name = std::string(TrimCell(name));
+  return names;
+}
+
+Status ResolveOutput(const ScanQuery& query, absl::TimeZone zone, ResolvedScanQuery& resolved) {
+  const bool has_groups = query.group_by || query.interval;
+  if (has_groups && (query.counts_only || query.columns)) {
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "{} cannot be combined with groups or an interval",
+                      query.counts_only ? "count" : "columns");
+  }
+  if (query.counts_only) resolved.options.members.emplace();
+  if (query.counts_only || (!has_groups && !query.columns)) return Status::Ok();
+  std::optional<std::chrono::microseconds> interval;
+  if (query.interval) {
+    const Result<std::chrono::nanoseconds> duration = ParseDuration(*query.interval);
+    if (!duration) return duration.error().AddContext("interval");
+    interval = std::chrono::round<std::chrono::microseconds>(*duration);
+  }
+  Result<query::TableQuery> table =
+      query::TableQuery::Create(SplitNames(query.columns == "all" ? std::nullopt : query.columns),
+                                SplitNames(query.group_by), interval, zone);
+  if (!table) return table.error();
+  table->SetProjection(resolved.options);
+  resolved.table = std::move(*table);
+  return Status::Ok();
+}
+
 }  // namespace
 
 Result<ResolvedScanQuery> ResolveScanQuery(const ScanQuery& query, Timestamp now) {
@@ -150,17 +196,16 @@ Result<ResolvedScanQuery> ResolveScanQuery(const ScanQuery& query, Timestamp now
     return MakeError(StatusCode::kInvalidArgument, "since and until require a route");
   }
   // A query without times does not depend on the environment variable TZ.
-  const bool uses_zone = query.since || query.until || query.time_zone != "local";
+  const bool uses_zone = query.since || query.until || query.columns || query.group_by ||
+                         query.interval || !query.where.empty() || query.time_zone != "local";
   const Result<absl::TimeZone> zone = ParseTimeZone(uses_zone ? query.time_zone : "UTC");
   if (!zone) return MakeError(zone.error());
   const Result<TimeFormat> format = ParseTimeFormat(query.time_format);
   if (!format) return MakeError(format.error());
+  const TimeParsingOptions time_options{
+      .format = *format, .zone = *zone, .now = now, .suggests_flags = query.suggests_flags};
   Result<ResolvedScanQuery> resolved =
-      *routes ? ResolveRouteQuery(query, std::move(**routes),
-                                  {.format = *format,
-                                   .zone = *zone,
-                                   .now = now,
-                                   .suggests_flags = query.suggests_flags})
+      *routes ? ResolveRouteQuery(query, std::move(**routes), time_options)
               : ResolvedScanQuery{ScanOptions::ForPrefix(query.prefix.value_or(""))};
   if (!resolved) return resolved;
   ScanOptions& options = resolved->options;
@@ -169,6 +214,13 @@ Result<ResolvedScanQuery> ResolveScanQuery(const ScanQuery& query, Timestamp now
   options.limit = query.limit;
   options.reverse = query.reverse;
   options.require_time = query.require_time || query.since || query.until;
+  for (const std::string& text : query.where) {
+    Result<Condition> condition = ResolveCondition(text, time_options);
+    if (!condition) return MakeError(condition.error());
+    options.where.push_back(std::move(*condition));
+  }
+  if (Status status = ResolveOutput(query, *zone, *resolved); !status.ok())
+    return MakeError(status);
   return resolved;
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "query/table_query.h"
 #include "rpstore/key_codec.h"
 #include "rpstore/types.h"
 
@@ -24,8 +25,13 @@ struct ScanQuery {
   std::string time_format = "auto";
   std::optional<std::uint64_t> limit;
   bool reverse = false;
-  bool require_time = false;   // `since` and `until` imply it.
-  bool suggests_flags = true;  // Whether an error may name a command-line option.
+  bool require_time = false;            // `since` and `until` imply it.
+  bool suggests_flags = true;           // Whether an error may name a command-line option.
+  std::vector<std::string> where;       // For ParseCondition.
+  std::optional<std::string> columns;   // "all", or names with commas between them.
+  std::optional<std::string> group_by;  // Names with commas between them.
+  std::optional<std::string> interval;
+  bool counts_only = false;  // `columns` then has no effect.
 };
 
 struct ResolvedScanQuery {
@@ -33,6 +39,7 @@ struct ResolvedScanQuery {
   ScanOptions options;
   // States the full times that `since` and `until` resolved to. Empty if neither is set.
   std::string time_range_description;
+  std::optional<query::TableQuery> table;  // Not set for keys and values.
 };
 
 // A time of day takes its date from the other bound if that has one, and otherwise from `now`.

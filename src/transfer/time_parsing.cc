@@ -8,10 +8,10 @@
 #include <array>
 #include <cmath>
 #include <cstdlib>
-#include <filesystem>
 #include <span>
 
 #include "base/error.h"
+#include "base/time_zone.h"
 #include "base/units.h"
 #include "transfer/record_input.h"
 
@@ -484,22 +484,6 @@ absl::TimeZone MakeFixedZone(absl::Duration offset) {
   return absl::FixedTimeZone(static_cast<int>(absl::ToInt64Seconds(offset)));
 }
 
-// LoadTimeZone would open any file path, and retains every name that it is given, valid or not.
-bool IsZoneName(const std::string& name) {
-  constexpr std::size_t kMaxNameBytes = 64;
-  if (name == "UTC") return true;  // Needs no file.
-  if (name.empty() || name.size() > kMaxNameBytes || !absl::ascii_isalpha(name.front()) ||
-      name.find_first_of(std::string_view(".:\0", 3)) != std::string::npos ||
-      name.find("//") != std::string::npos) {
-    return false;
-  }
-  const char* const variable = std::getenv("TZDIR");
-  const std::filesystem::path directory =
-      variable != nullptr && *variable != '\0' ? variable : "/usr/share/zoneinfo";
-  std::error_code ignored;
-  return std::filesystem::is_regular_file(directory / name, ignored);
-}
-
 // absl::LocalTimeZone returns UTC for every value of TZ that it cannot load.
 Result<absl::TimeZone> LoadLocalZone() {
   const char* const variable = std::getenv("TZ");
@@ -536,7 +520,7 @@ Result<absl::TimeZone> ParseTimeZone(const std::string& name) {
   if (const std::optional<absl::Duration> offset = ParseUtcOffset(lower_name)) {
     return MakeFixedZone(*offset);
   }
-  if (absl::TimeZone zone; IsZoneName(name) && absl::LoadTimeZone(name, &zone)) return zone;
+  if (const std::optional<absl::TimeZone> zone = FindTimeZone(name)) return *zone;
   return MakeError(StatusCode::kInvalidArgument,
                    "unknown time zone \"{}\"; use UTC, local, an offset such as +02:00 or a name "
                    "such as Europe/Berlin",

@@ -142,7 +142,7 @@ def test_dispatcher_scrolls_shares_and_downloads_a_large_result(start_cluster, b
     rows = list(csv.reader(path.read_text(encoding="utf-8-sig").splitlines()))
     assert len(rows) == 50_001
     assert rows[:2] == [["route", "time", "id", "depot", "note"],
-                        ["R17", "2027-01-08T09:01:00+09:00", "P60", "Köln", "'=1+1"]]
+                        ["R17", "2027-01-08T09:01:00.000000+09:00", "P60", "Köln", "'=1+1"]]
 
 
 def list_cells(browser, column_index, property_name="innerText"):

@@ -104,7 +104,7 @@ def test_spreadsheet_is_queried_by_route_and_local_time(shared_cluster: Cluster,
     result = shared_cluster.run_command("scan", "--route", "R170", "--time-zone", "Europe/Berlin",
                                         "--format", "csv", "--columns", "time,Scanned at,Parcel")
     assert result.stdout == (
-        "time,Scanned at,Parcel\n2027-01-08T07:00:00+01:00,08.01.2027 07:00,P3\n")
+        "time,Scanned at,Parcel\n2027-01-08T07:00:00.000000+01:00,08.01.2027 07:00,P3\n")
 
 
 def test_invalid_line_stops_the_import_after_the_earlier_lines(shared_cluster: Cluster) -> None:

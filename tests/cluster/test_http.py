@@ -203,10 +203,11 @@ def test_scan_returns_csv_columns_or_a_count(node):
     assert scan_route(format="csv", reverse="true", limit=1) == (
         "key,value\nC1/2027-01-08T06:01:00.000000Z/P2,text\n")
     assert scan_route(format="csv", columns="all", time_zone="Asia/Tokyo") == (
-        "route,time,id,note,value\nC1,2027-01-08T15:00:00+09:00,P1,'=1+1,\n"
-        "C1,2027-01-08T15:01:00+09:00,P2,,text\n")
-    assert scan_route(columns="note,id")["rows"] == [["=1+1", "P1"], ["", "P2"]]
-    assert 'no record has the column "nope"' in scan_route(columns="nope")["message"]
+        "route,time,id,note,value\nC1,2027-01-08T15:00:00.000000+09:00,P1,'=1+1,\n"
+        "C1,2027-01-08T15:01:00.000000+09:00,P2,,text\n")
+    assert scan_route(columns="note,id")["rows"] == [["=1+1", "P1"], [None, "P2"]]
+    assert scan_route(columns="note,id", cells="text")["rows"] == [["=1+1", "P1"], ["", "P2"]]
+    assert scan_route(columns="nope")["rows"] == [[None], [None]]
 
 
 def test_bucket_list_accepts_the_parameters_of_a_next_page(node):

@@ -203,10 +203,7 @@ def test_later_page_may_lack_a_selected_column(shared_cluster):
     _, first = send_request(shared_cluster.nodes[0], "GET", "/v1/records", parameters)
     status, second = send_request(shared_cluster.nodes[0], "GET", "/v1/records",
                                   parse_qsl(first["next"]))
-    assert (status, second.get("rows")) == (200, [["sparse/2", ""]])
-    status, _ = send_request(shared_cluster.nodes[0], "GET", "/v1/records",
-                             {**parameters, "columns": "key,typo"})
-    assert status == 400
+    assert (status, second.get("rows")) == (200, [["sparse/2", None]])
 
 
 def test_only_a_scan_accepts_several_routes(filled_cluster):

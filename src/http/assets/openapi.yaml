@@ -73,19 +73,39 @@ paths:
         - name: continued
           in: query
           schema: {type: boolean, default: false}
-          description: Set by next. A column that no record of the page has is empty, not an error.
+          description: Set by next. It has no effect on the result.
         - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
         - name: columns
           in: query
           schema: {type: string}
           example: time,id,depot
           description: "Columns from the key and the JSON value instead of records: all, or their names."
+        - name: cells
+          in: query
+          schema: {type: string, enum: [typed, text], default: typed}
+          description: With text, each cell of rows is a string, which is empty for a missing member.
+        - name: where
+          in: query
+          schema: {type: array, items: {type: string}}
+          explode: true
+          example: ["event=damaged,lost", "grams>=1000"]
+          description: Conditions that must all hold. limit counts the matches.
+        - name: group_by
+          in: query
+          schema: {type: string}
+          example: route,depot
+          description: Returns a row for each combination of these columns, with the column count.
+        - name: interval
+          in: query
+          schema: {type: string}
+          example: 15m
+          description: Also groups by intervals of this length in time_zone, whose starts are the column time.
         - {name: count, in: query, schema: {type: boolean, default: false}, description: Omits the records.}
         - name: timeout
           in: query
           schema: {type: string}
           example: 500ms
-          description: How long to wait for an unavailable range, for memory or for a count; at most 5m.
+          description: How long to wait for an unavailable range, for memory, or for a count or groups; at most 5m.
       responses:
         "200":
           description: The complete result, and the keys that the range resolved to.
@@ -103,7 +123,10 @@ paths:
                   to: {type: string}
                   records: {type: array, items: {$ref: "#/components/schemas/Record"}}
                   columns: {type: array, items: {type: string}}
-                  rows: {type: array, items: {type: array, items: {type: string}}}
+                  rows:
+                    description: Each cell has the JSON type of its member, and is null if that is missing.
+                    type: array
+                    items: {type: array, items: {}}
                   binary_cells:
                     description: The bytes of the cells that are not UTF-8, which rows shows with escapes.
                     type: array

@@ -22,13 +22,14 @@ function formatError({ code, message }) {
   return sentence.endsWith(".") ? sentence : `${sentence}.`;
 }
 
-const TIME_WITH_OFFSET = /(\d{4}-\d\d-\d\d)T([\d:.]+)([+-]\d\d:\d\d)/g;
+const TIME_WITH_OFFSET = /(\d{4}-\d\d-\d\d)T([\d:]+)(\.\d+)?([+-]\d\d:\d\d)/g;
 
-// Returns a function that turns "2027-01-08T06:00:00+01:00" into "2027-01-08 06:00:00". It keeps the
-// offset if `texts` span a clock change, which may repeat an hour.
+// Returns a function that turns "2027-01-08T06:00:00.000000+01:00" into "2027-01-08 06:00:00". It
+// keeps the offset if `texts` span a clock change, which may repeat an hour.
 function createTimeFormatter(texts) {
-  const offsets = new Set(texts.flatMap((text) => [...text.matchAll(TIME_WITH_OFFSET)].map((match) => match[3])));
-  return (text) => text.replace(TIME_WITH_OFFSET, offsets.size > 1 ? "$1 $2$3" : "$1 $2");
+  const offsets = new Set(texts.flatMap((text) => [...text.matchAll(TIME_WITH_OFFSET)].map((match) => match[4])));
+  return (text) => text.replace(TIME_WITH_OFFSET, (_, date, time, fraction = "", offset) =>
+    `${date} ${time}${fraction.replace(/\.?0*$/, "")}${offsets.size > 1 ? offset : ""}`);
 }
 
 // Returns the signal that cancels the next query.
@@ -100,7 +101,7 @@ async function runQuery(query, pinsUrl = false) {
   const require_time = Boolean(query.since || query.until || (query.reverse && query.limit));
   showStatus("Searching…");
   try {
-    const result = await fetchBody("json", "v1/records", { ...query, require_time, columns: "all" }, { signal });
+    const result = await fetchBody("json", "v1/records", { ...query, require_time, columns: "all", cells: "text" }, { signal });
     if (signal.aborted) return;
     const binaryCells = groupBinaryCells(result);
     const timeIndex = result.columns.indexOf("time");

@@ -1,0 +1,212 @@
+#include "query/group_counter.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <compare>
+#include <cstring>
+#include <utility>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "format/byte_coding.h"
+#include "query/decimal_number.h"
+
+namespace rpstore::query {
+namespace {
+
+constexpr std::size_t kChunkRows = 2000;
+constexpr std::size_t kChunkBytes = std::size_t{256} << 10;
+
+// An encoded cell is this header, with its size above its type, and then its text or its time.
+using CellHeader = std::uint32_t;
+
+char* EncodeCell(CellType type, std::string_view bytes, char* output) {
+  const auto header = static_cast<CellHeader>(bytes.size() << 8 | static_cast<std::size_t>(type));
+  std::memcpy(output, &header, sizeof(header));
+  return CopyText(bytes, output + sizeof(header));
+}
+
+// Removes the first cell of `bytes`. The text of a kTime cell is its Timestamp.
+Cell DecodeCell(std::string_view& bytes) {
+  const auto header = format::LoadInteger<CellHeader>(bytes.data());
+  const Cell cell(static_cast<CellType>(header & 0xff), bytes.substr(sizeof(header), header >> 8));
+  bytes.remove_prefix(sizeof(header) + cell.text().size());
+  return cell;
+}
+
+Timestamp DecodeTime(const Cell& cell) {
+  return Timestamp(Timestamp::duration(format::LoadInteger<std::int64_t>(cell.text().data())));
+}
+
+struct Group {
+  std::string_view encoded_cells;
+  std::uint64_t count = 0;
+};
+
+class GroupOrder {
+ public:
+  GroupOrder(const std::vector<Group>& groups, std::size_t column_count)
+      : is_numeric_(column_count, 1) {
+    for (Group group : groups) {
+      for (std::uint8_t& is_numeric : is_numeric_) {
+        const Cell cell = DecodeCell(group.encoded_cells);
+        if (!cell.IsNull() && cell.type() != CellType::kNumber) is_numeric = 0;
+      }
+    }
+  }
+
+  std::weak_ordering CompareGroups(Group left, Group right) const {
+    for (const std::uint8_t is_numeric : is_numeric_) {
+      const std::weak_ordering order = CompareCells(
+          DecodeCell(left.encoded_cells), DecodeCell(right.encoded_cells), is_numeric != 0);
+      if (std::is_neq(order)) return order;
+    }
+    return std::weak_ordering::equivalent;
+  }
+
+ private:
+  static int GetRank(const Cell& cell) {
+    if (cell.IsNull()) return 2;
+    return cell.type() == CellType::kTime ? 0 : 1;
+  }
+
+  static std::weak_ordering CompareCells(const Cell& left, const Cell& right, bool is_numeric) {
+    if (GetRank(left) != GetRank(right) || left.IsNull()) return GetRank(left) <=> GetRank(right);
+    if (left.type() == CellType::kTime) return DecodeTime(left) <=> DecodeTime(right);
+    if (is_numeric) return DecimalNumber::Parse(left.text()) <=> DecimalNumber::Parse(right.text());
+    return left.text() <=> right.text();
+  }
+
+  std::vector<std::uint8_t> is_numeric_;
+};
+
+// Sorts `groups`, and merges those that differ only in spelling, as 1 and 1.0 do.
+void SortAndMergeGroups(std::vector<Group>& groups, std::size_t column_count) {
+  const GroupOrder order(groups, column_count);
+  std::ranges::sort(groups, [&](const Group& left, const Group& right) {
+    const std::weak_ordering result = order.CompareGroups(left, right);
+    return std::is_eq(result) ? left.encoded_cells < right.encoded_cells : std::is_lt(result);
+  });
+  std::size_t size = 0;
+  for (const Group& group : groups) {
+    if (size > 0 && std::is_eq(order.CompareGroups(groups[size - 1], group))) {
+      groups[size - 1].count += group.count;
+    } else {
+      groups[size++] = group;
+    }
+  }
+  groups.resize(size);
+}
+
+CellTable MakeTable(std::span<const Group> groups, std::size_t column_count,
+                    std::size_t first_row) {
+  CellTable table;
+  table.Reset(column_count + 1, groups.size(), first_row);
+  TimeFormatter time_formatter(absl::UTCTimeZone());
+  for (std::size_t row = 0; row < groups.size(); ++row) {
+    std::string_view bytes = groups[row].encoded_cells;
+    for (std::size_t column = 0; column < column_count; ++column) {
+      Cell cell = DecodeCell(bytes);
+      if (cell.type() == CellType::kTime) {
+        table.SetTime(row, DecodeTime(cell));
+        cell = {CellType::kTime, table.StoreText(time_formatter.FormatTime(DecodeTime(cell)))};
+      }
+      table.GetCell(column, row) = cell;
+    }
+    table.GetCell(column_count, row) = {CellType::kNumber,
+                                        table.StoreText(fmt::to_string(groups[row].count))};
+  }
+  return table;
+}
+
+}  // namespace
+
+inline void GroupCounter::Counts::AddGroup(absl::string_view encoded_cells, std::uint64_t count) {
+  const auto [entry, is_new] = by_encoded_cells.try_emplace(encoded_cells, 0);
+  entry->second += count;
+  if (is_new) cell_bytes += encoded_cells.size();
+}
+
+Status GroupCounter::Counts::CheckLimits() const {
+  if (by_encoded_cells.size() <= kMaxGroups && cell_bytes <= kMaxGroupBytes) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument,
+                    "the result has over {} groups or {}; narrow the range, group by fewer columns "
+                    "or use a longer interval",
+                    kMaxGroups, FormatSize(kMaxGroupBytes));
+}
+
+GroupCounter::GroupCounter(const TableQuery& query, ParallelFor parallel_for)
+    : splitter_(query, std::move(parallel_for), kChunkRows), names_(query.columns()) {
+  if (query.interval()) {
+    interval_column_ = absl::c_find(names_, "time") - names_.begin();
+    for (Counts& counts : counts_) counts.intervals.emplace(*query.interval(), query.zone());
+  }
+  names_.emplace_back("count");
+}
+
+Status GroupCounter::AddBatch(const ScanResult& batch) {
+  splitter_.SplitChunks(
+      splitter_.CutChunks(batch.records),
+      [this](std::size_t /*chunk_index*/, std::size_t worker_index, const CellTable& table) {
+        CountRows(table, counts_[worker_index]);
+      });
+  for (const Counts& counts : counts_) RP_RETURN_IF_ERROR(counts.CheckLimits());
+  return Status::Ok();
+}
+
+void GroupCounter::CountRows(const CellTable& table, Counts& counts) const {
+  std::string buffer;
+  for (std::size_t row = 0; row < table.row_count(); ++row) {
+    std::size_t size = 0;
+    for (std::size_t column = 0; column < table.column_count(); ++column) {
+      Cell cell = table.GetCell(column, row);
+      Timestamp time = table.GetTime(row);
+      if (cell.type() == CellType::kTime) {
+        if (counts.intervals) time = counts.intervals->FindIntervalStart(time);
+        cell = {CellType::kTime, {reinterpret_cast<const char*>(&time), sizeof(time)}};
+      } else if (cell.IsNull() || column == interval_column_) {
+        cell = {};
+      }
+      const std::size_t new_size = size + sizeof(CellHeader) + cell.text().size();
+      if (new_size > buffer.size()) buffer.resize(new_size);
+      EncodeCell(cell.type(), cell.text(), &buffer[std::exchange(size, new_size)]);
+    }
+    counts.AddGroup({buffer.data(), size}, 1);
+  }
+}
+
+Result<std::vector<CellTable>> GroupCounter::Finish() {
+  Counts& total = counts_.front();
+  for (Counts& counts : std::span(counts_).subspan(1)) {
+    for (const auto& [cells, count] : std::exchange(counts, {}).by_encoded_cells)
+      total.AddGroup(cells, count);
+  }
+  if (Status status = total.CheckLimits(); !status.ok()) return MakeError(std::move(status));
+  std::vector<Group> groups;
+  groups.reserve(total.by_encoded_cells.size());
+  for (const auto& [cells, count] : total.by_encoded_cells) groups.push_back({cells, count});
+  const std::size_t column_count = names_.size() - 1;
+  SortAndMergeGroups(groups, column_count);
+  std::vector<CellTable> tables;
+  for (std::size_t start = 0, end = 0; start < groups.size(); start = end) {
+    for (std::size_t size = 0;
+         end < std::min(groups.size(), start + kChunkRows) && size < kChunkBytes;)
+      size += groups[end++].encoded_cells.size();
+    tables.push_back(MakeTable(std::span(groups).subspan(start, end - start), column_count, start));
+  }
+  return tables;
+}
+
+std::size_t GroupCounter::EstimateMemoryBytes() const {
+  constexpr std::size_t kGroupOverheadBytes = 200;
+  std::size_t size_bytes = 0;
+  for (const Counts& counts : counts_) {
+    size_bytes += counts.cell_bytes + counts.by_encoded_cells.size() *
+                                          (kGroupOverheadBytes + names_.size() * sizeof(Cell));
+  }
+  return size_bytes;
+}
+
+}  // namespace rpstore::query

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "query/table_splitter.h"
+
+namespace rpstore::query {
+
+inline constexpr std::size_t kMaxGroups = 1'000'000;
+inline constexpr std::size_t kMaxGroupBytes = std::size_t{256} << 20;  // Of their cells.
+
+// Counts the records of a scan by the cells of some columns. Missing and null cells are equal.
+// Other cells compare as numbers if their column has only numbers, and otherwise by their text.
+class GroupCounter {
+ public:
+  // Requires query.has_groups().
+  GroupCounter(const TableQuery& query, ParallelFor parallel_for);
+
+  // Both return kInvalidArgument beyond the limits above.
+  Status AddBatch(const ScanResult& batch);
+  // Returns the groups in ascending order, with null cells last. They point into the counter.
+  Result<std::vector<CellTable>> Finish();
+
+  // The columns of the query, and "count".
+  const std::vector<std::string>& names() const { return names_; }
+  // Includes the memory that Finish will need.
+  std::size_t EstimateMemoryBytes() const;
+
+ private:
+  // The groups that one thread has counted.
+  struct alignas(64) Counts {
+    void AddGroup(absl::string_view encoded_cells, std::uint64_t count);
+    Status CheckLimits() const;
+
+    absl::flat_hash_map<std::string, std::uint64_t> by_encoded_cells;
+    std::size_t cell_bytes = 0;
+    std::optional<IntervalGrid> intervals;
+  };
+
+  void CountRows(const CellTable& table, Counts& counts) const;
+
+  TableSplitter splitter_;
+  std::vector<std::string> names_;
+  std::optional<std::size_t> interval_column_;
+  std::array<Counts, kMaxParallelWorkers> counts_;
+};
+
+}  // namespace rpstore::query

@@ -1,0 +1,130 @@
+"""Conditions, columns and groups through the command line, HTTP and Python."""
+
+import csv
+import io
+import json
+from collections import Counter
+from datetime import datetime, timedelta, timezone
+from urllib.parse import parse_qsl
+
+import pytest
+
+from record_files import import_records
+from test_http import send_request
+
+START = datetime(2027, 1, 8, 6, tzinfo=timezone.utc)
+WHERE = ["event=damaged,lost", "grams>=1000"]
+
+
+def make_row(index):
+    row = {"route": f"R{17 + index % 2}", "time": START + timedelta(seconds=index),
+           "id": f"P{index}", "event": ["loaded", "damaged", "lost"][index % 3],
+           "grams": index * 7 % 2000, "depot": ["Oslo", "Köln", "a,b", "Oslo", None][index % 5]}
+    # A member and a type that the first batches lack.
+    return {**row, "length": 1.5 if index == 11_999 else 2, "held": index == 11_997 or None}
+
+
+ROWS = sorted(map(make_row, range(12_000)), key=lambda row: (row["route"], row["time"]))
+MATCHES = [row for row in ROWS if row["event"] != "loaded" and row["grams"] >= 1000]
+
+
+def format_cells(row):
+    return {**row, "time": row["time"].isoformat(timespec="microseconds")}
+
+
+def count_groups(rows):
+    counts = Counter((row["depot"], row["time"].replace(minute=row["time"].minute // 15 * 15,
+                                                        second=0)) for row in rows)
+    return [{"depot": depot, "time": time, "count": counts[depot, time]}
+            for depot, time in sorted(counts, key=lambda group: (not group[0], group))]
+
+
+@pytest.fixture(scope="module")
+def parcels(shared_cluster):
+    import_records(shared_cluster, [
+        {"key": f"{row['route']}/{row['time']:%FT%T.%f}Z/{row['id']}",
+         "value": json.dumps({name: cell for name, cell in list(row.items())[3:] if cell is not None})}
+        for row in ROWS])
+    return shared_cluster
+
+
+def run_scan(cluster, *options, where=(), **keywords):
+    return cluster.run_command("scan", "--route", "R17", "--route", "R18", "--time-zone", "UTC",
+                               *options, *(f"--where={text}" for text in where), **keywords)
+
+
+def request_scan(cluster, where=(), **parameters):
+    return send_request(cluster.nodes[0], "GET", "/v1/records", [
+        ("route", "R17"), ("route", "R18"), *parameters.items(),
+        *(("where", text) for text in where)])
+
+
+def list_objects(response):
+    return [dict(zip(response["columns"], row)) for row in response["rows"]]
+
+
+def test_command_line_filters_selects_and_groups(parcels):
+    lines = run_scan(parcels, "--format", "jsonl", "--limit", 50, where=WHERE).stdout.splitlines()
+    assert [json.loads(line)["key"].split("/")[2] for line in lines] == [
+        row["id"] for row in MATCHES[:50]]
+    assert run_scan(parcels, "--count", where=WHERE).stdout == f"{len(MATCHES)}\n"
+    lines = run_scan(parcels, "--format", "jsonl", "--columns", "all").stdout.splitlines()
+    assert [{"depot": None, "held": None, **json.loads(line)} for line in lines] == list(
+        map(format_cells, ROWS))
+    text = run_scan(parcels, "--group-by", "depot", "--interval", "15m", "--format", "csv").stdout
+    assert list(csv.reader(io.StringIO(text))) == [["depot", "time", "count"]] + [
+        [group["depot"] or "", format_cells(group)["time"], str(group["count"])]
+        for group in count_groups(ROWS)]
+    assert run_scan(parcels, "--group-by", "depot", where=["time<2027-01-08 06:00:05"]).stdout == (
+        "depot  count\nKöln   1\nOslo   2\na,b    1\n       1\n")
+
+
+@pytest.mark.parametrize("options, message", [
+    (["--columns", "id,Depot"], 'no record has the column "Depot"; the first records have route'),
+    (["--columns", "id,,time"], "is empty"),
+    (["--columns", "all", "--group-by", "depot"], "cannot be combined"),
+    (["--count", "--interval", "1h"], "cannot be combined"),
+    (["--interval", "0s"], "interval must be"),
+    (["--where", "grams"], "is not a column, one of"),
+    (["--where", "time>06:00"], "the condition on time"),
+])
+def test_command_line_refuses_an_invalid_query(parcels, options, message):
+    result = run_scan(parcels, *options, check=False)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert message in result.stderr
+
+
+def test_column_that_the_matches_lack_is_only_reported(parcels):
+    result = run_scan(parcels, "--columns", "id,held", "--format", "csv", where=["id=P1"])
+    assert result.stdout == "id,held\nP1,\n"
+    assert 'No matching record has the column "held"' in result.stderr
+
+
+def test_export_of_all_columns_gives_back_the_imported_file(shared_cluster):
+    text = ("route,time,id,zip,note\nF1,2027-01-08T07:00:00.000000+01:00,P1,0042,\"a,b\"\n"
+            "F1,2027-01-08T07:00:00.250000+01:00,P2,1.50,\n")
+    shared_cluster.run_command("import", "-", "--format", "csv", "--route-column", "route",
+                               "--time-column", "time", "--id-column", "id", input_text=text)
+    assert shared_cluster.run_command("scan", "--route", "F1", "--format", "csv", "--columns",
+                                      "all", "--time-zone", "Europe/Oslo").stdout == text
+
+
+def test_http_filters_selects_and_groups(parcels):
+    assert list_objects(request_scan(parcels, columns="all")[1]) == list(map(format_cells, ROWS))
+    assert request_scan(parcels, WHERE, count="true")[1]["count"] == len(MATCHES)
+    assert list_objects(request_scan(parcels, WHERE, group_by="depot", interval="15m")[1]) == list(
+        map(format_cells, count_groups(MATCHES)))
+    assert request_scan(parcels, group_by="held", format="csv") == (
+        200, "held,count\ntrue,1\n,11999\n")
+    assert request_scan(parcels, ["event=none"], group_by="depot")[1]["rows"] == []
+    for parameters in {"cells": "json"}, {"interval": "1"}, {"where": ["a<1,2"]}:
+        assert request_scan(parcels, **parameters)[0] == 400
+
+
+def test_http_pages_keep_their_conditions(parcels):
+    _, page = request_scan(parcels, WHERE, columns="id,grams", limit=1500)
+    rows = page["rows"]
+    while "next" in page:
+        _, page = send_request(parcels.nodes[1], "GET", "/v1/records", parse_qsl(page["next"]))
+        rows += page["rows"]
+    assert rows == [[row["id"], row["grams"]] for row in MATCHES]
