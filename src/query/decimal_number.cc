@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "format/column/decimal.h"
+
 namespace rpstore::query {
 namespace {
 
@@ -55,6 +57,16 @@ std::optional<DecimalNumber> DecimalNumber::Parse(std::string_view text) {
     if (number.tail_.empty()) return DecimalNumber();
   }
   return number;
+}
+
+std::uint64_t DecimalNumber::ClampToInteger() const {
+  constexpr std::int64_t kMaxDigits = 18;
+  if (sign_ <= 0) return 0;
+  if (exponent_ > kMaxDigits) return format::kPowersOfTen[kMaxDigits];
+  std::uint64_t integer = 0;
+  for (std::int64_t index = 0; index < exponent_; ++index)
+    integer = integer * 10 + (GetDigit(index) - '0');
+  return integer;
 }
 
 std::weak_ordering DecimalNumber::operator<=>(const DecimalNumber& other) const {

@@ -14,6 +14,9 @@ class DecimalNumber {
   // Accepts a JSON number, also with leading zeros. An exponent saturates at 15 digits.
   static std::optional<DecimalNumber> Parse(std::string_view text);
 
+  // Returns the number rounded down and clamped to the range from 0 to 10^18.
+  std::uint64_t ClampToInteger() const;
+
   std::weak_ordering operator<=>(const DecimalNumber& other) const;
   bool operator==(const DecimalNumber& other) const { return std::is_eq(*this <=> other); }
 

@@ -55,7 +55,21 @@ Result<Predicate> Predicate::Create(const Condition& condition) {
   }
   std::ranges::sort(predicate.numbers_);
   std::ranges::sort(predicate.times_);
+  predicate.DescribeIntegers();
   return predicate;
+}
+
+void Predicate::DescribeIntegers() {
+  for (const DecimalNumber& number : numbers_) {
+    const std::uint64_t floor = number.ClampToInteger();
+    const std::string text = std::to_string(floor);
+    if (DecimalNumber::Parse(text) == number) integers_.push_back(floor);
+    if (!IsNumericOrdering()) continue;
+    const bool matches_floor = MatchesCell({JsonType::kNumber, text});
+    integer_range_ = comparison_ <= Comparison::kLessOrEqual
+                         ? IntegerRange{0, matches_floor ? floor + 1 : floor}
+                         : IntegerRange{matches_floor ? floor : floor + 1, UINT64_MAX};
+  }
 }
 
 template <typename Constants, typename Cell>
@@ -89,7 +103,14 @@ bool Predicate::MatchesCell(const JsonValue& cell) const {
   return !is_number && Compare(cell.text, texts_);
 }
 
-bool Predicate::MatchesTime(Timestamp time) const { return Compare(time, times_); }
+std::optional<bool> Predicate::MatchesKey(std::string_view key) const {
+  using Kind = ColumnSource::Kind;
+  if (source_.kind == Kind::kKey) return MatchesCell({JsonType::kString, key});
+  const std::optional<DecodedKey> parts = source_.IsKeyPart() ? DecodeKey(key) : std::nullopt;
+  if (!parts) return std::nullopt;
+  if (source_.kind == Kind::kTime) return Compare(parts->time, times_);
+  return MatchesCell({JsonType::kString, source_.kind == Kind::kRoute ? parts->route : parts->id});
+}
 
 bool Predicate::MayMatchMemberOf(std::string_view value) const {
   if (comparison_ != Comparison::kEqual || !numbers_.empty() || texts_.size() > kMaxSearchedTexts)

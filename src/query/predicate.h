@@ -16,6 +16,11 @@ namespace rpstore::query {
 // affects the time per cell.
 class Predicate {
  public:
+  struct IntegerRange {
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;  // Exclusive.
+  };
+
   static Result<Predicate> Create(const Condition& condition);
 
   // `numbers_` point into the elements of `texts_`.
@@ -28,18 +33,26 @@ class Predicate {
   const ColumnSource& source() const { return source_; }
   Comparison comparison() const { return comparison_; }
   const std::vector<std::string>& texts() const { return texts_; }
-  // Those of texts() that are numbers, in ascending order.
-  const std::vector<DecimalNumber>& numbers() const { return numbers_; }
+  // Whether it is <, <=, > or >= with a number.
+  bool IsNumericOrdering() const {
+    return comparison_ > Comparison::kNotEqual && !numbers_.empty();
+  }
+
+  // These two describe the predicate for the integers from 0 to below 10^18. For = and != they are
+  // the listed ones, in ascending order, and for an ordering the matching ones.
+  const std::vector<std::uint64_t>& integers() const { return integers_; }
+  IntegerRange integer_range() const { return integer_range_; }
 
   bool MatchesCell(const JsonValue& cell) const;
-  // Requires that source() is the time.
-  bool MatchesTime(Timestamp time) const;
+  // Returns nothing unless the column is the key, or a part that `key` has.
+  std::optional<bool> MatchesKey(std::string_view key) const;
   // Returns false only if no member of the JSON text `value` can match. It is faster than parsing.
   bool MayMatchMemberOf(std::string_view value) const;
 
  private:
   Predicate() = default;
 
+  void DescribeIntegers();
   template <typename Constants, typename Cell>
   bool Compare(const Cell& cell, const Constants& constants) const;
 
@@ -48,6 +61,8 @@ class Predicate {
   std::vector<std::string> texts_;
   std::vector<DecimalNumber> numbers_;
   std::vector<Timestamp> times_;
+  std::vector<std::uint64_t> integers_;
+  IntegerRange integer_range_;
 };
 
 }  // namespace rpstore::query

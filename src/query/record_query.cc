@@ -9,8 +9,6 @@ namespace {
 
 using Kind = ColumnSource::Kind;
 
-constexpr std::size_t kProjectionBufferBytes = std::size_t{32} << 10;
-
 Status CheckLimit(std::string_view unit, std::size_t count, std::size_t limit) {
   if (count <= limit) return Status::Ok();
   return MakeStatus(StatusCode::kInvalidArgument, "the query has {} {}; the limit is {}", count,
@@ -50,6 +48,9 @@ Result<std::shared_ptr<const RecordQuery>> RecordQuery::Create(
     if (!predicate) return MakeError(predicate.error());
     query->predicates_.push_back(std::move(*predicate));
   }
+  std::ranges::stable_partition(query->predicates_, [](const Predicate& predicate) {
+    return predicate.source().kind == Kind::kMember;
+  });
   query->conditions_ = std::move(conditions);
   query->members_ = std::move(members);
   if (const auto& names = query->members_)
@@ -72,35 +73,11 @@ std::optional<std::string_view> RecordEvaluator::EvaluateRecord(std::string_view
   return query_.members() && ReadMembers(value) ? ProjectValue(value) : value;
 }
 
-void RecordEvaluator::EvaluateRecords(DecodedEntries& records) {
-  std::span<char> available;
-  std::size_t match_count = 0;
-  for (const Entry& entry : records.entries) {
-    std::optional<std::string_view> value = EvaluateRecord(entry.key, entry.value);
-    if (!value) continue;
-    if (value->data() == projected_value_.data()) {
-      if (available.size() < value->size()) {
-        const std::size_t size_bytes = std::max(value->size(), kProjectionBufferBytes);
-        available = {records.AllocateBuffer(size_bytes), size_bytes};
-      }
-      value = {available.data(), value->copy(available.data(), value->size())};
-      available = available.subspan(value->size());
-    }
-    records.entries[match_count++] = {entry.key, *value};
-  }
-  records.entries.resize(match_count);
-}
-
 bool RecordEvaluator::MatchesPredicate(const Predicate& predicate, std::string_view key,
                                        std::string_view value) {
   const ColumnSource& source = predicate.source();
-  if (source.kind == Kind::kKey) return predicate.MatchesCell({JsonType::kString, key});
   if (source.kind == Kind::kValue) return predicate.MatchesCell({JsonType::kString, value});
-  if (const auto parts = source.IsKeyPart() ? DecodeKey(key) : std::nullopt) {
-    if (source.kind == Kind::kTime) return predicate.MatchesTime(parts->time);
-    return predicate.MatchesCell(
-        {JsonType::kString, source.kind == Kind::kRoute ? parts->route : parts->id});
-  }
+  if (const std::optional<bool> is_match = predicate.MatchesKey(key)) return *is_match;
   if ((!is_object_ && !predicate.MayMatchMemberOf(value)) || !ReadMembers(value)) return false;
   const JsonMember* member = reader_.FindMember(source.member);
   return member != nullptr && predicate.MatchesCell(member->value);

@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "format/block.h"
 #include "query/predicate.h"
 
 namespace rpstore::query {
@@ -32,6 +31,7 @@ class RecordQuery {
   const std::vector<Condition>& conditions() const { return conditions_; }
   // Not set if values are returned whole.
   const std::optional<std::vector<std::string>>& members() const { return members_; }
+  // Those on members come first, since they are the fastest to test on encoded columns.
   std::span<const Predicate> predicates() const { return predicates_; }
 
   bool IsKeysOnly() const { return members_ && members_->empty(); }
@@ -54,8 +54,6 @@ class RecordEvaluator {
   // Returns nothing unless the record matches. Otherwise returns its projected value, which is no
   // longer than `value`, and valid until the next call and while `value` is.
   std::optional<std::string_view> EvaluateRecord(std::string_view key, std::string_view value);
-  // Replaces `records`, which have no tombstones, by their result.
-  void EvaluateRecords(DecodedEntries& records);
 
  private:
   bool MatchesPredicate(const Predicate& predicate, std::string_view key, std::string_view value);

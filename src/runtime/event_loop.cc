@@ -41,10 +41,10 @@ class AsioEventLoop final : public EventLoop {
         reply_writer_(*this, reactor_, options.offload_replies),
         network_(reactor_, std::move(tls), reply_writer_, handshakes_, load_meter_,
                  options.max_incomplete_frame_bytes, std::move(group)),
-        pools_{
-            CreatePool("rpstore-log", 1, 0),
-            CreatePool("rpstore-read", options.foreground_workers, 0),
-            CreatePool("rpstore-compact", options.background_workers, kBackgroundNiceIncrement)} {}
+        pools_{CreatePool("rpstore-log", 1, 0),
+               CreatePool("rpstore-read", options.foreground_workers, 0),
+               CreatePool("rpstore-compact", options.background_workers, kBackgroundNiceIncrement),
+               CreatePool("rpstore-query", options.foreground_workers, kBackgroundNiceIncrement)} {}
 
   ~AsioEventLoop() override {
     for (auto& pool : pools_) pool = nullptr;
@@ -139,7 +139,7 @@ class AsioEventLoop final : public EventLoop {
   TcpNetwork network_;
   std::optional<boost::asio::signal_set> signals_;
   Task termination_handler_;
-  std::array<std::unique_ptr<WorkerPool>, 3> pools_;  // By WorkClass. Null during destruction.
+  std::array<std::unique_ptr<WorkerPool>, 4> pools_;  // By WorkClass. Null during destruction.
 };
 
 }  // namespace

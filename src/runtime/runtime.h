@@ -28,6 +28,7 @@ enum class WorkClass : std::uint8_t {
   kLog,         // WAL writes and syncs: one at a time, in submission order.
   kForeground,  // Reads and decoding that a request waits for.
   kBackground,  // Flushes, compaction, snapshots, scrubbing.
+  kQuery,       // Filters and projections, which yield the processor to other requests.
 };
 
 // The load of an event loop. See docs/load-control.md.

@@ -204,8 +204,10 @@ void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,
     stats_.timeline().AttributeReply(times, reply, now);
     if (plan.is_stripe) planner_.RecordStripeReply(plan.target.id, times.send_time, now);
     if (transfer) {
+      // The reply to a filter may have no block, and then only its other bytes open the window.
       context_.reads.stream_transfers.RecordReply(
-          transfer, attachment.size(), times.reply_time - times.send_time, options_.timeout);
+          transfer, attachment.size() + (options_.encoded_query.empty() ? 0 : reply.ByteSizeLong()),
+          times.reply_time - times.send_time, options_.timeout);
     }
     if (plan.id == 1 && plan.is_miss && !options_.is_point_read && !reply.header().broadcast() &&
         (reply.has_redirect() || reply.header().forwards() > 0)) {

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "format/block_header.h"
+#include "query/run_evaluation.h"
 #include "routing/wire_conversion.h"
 #include "rpstore/types.h"
 
@@ -130,14 +131,14 @@ Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRegion& regi
     if (!selected) return MakeError(selected.error());
     runs.push_back(std::move(*selected));
   }
-  Result<DecodedEntries> decoded = DecodeRuns(runs, region.range);
+  Result<DecodedEntries> decoded = query == nullptr || piece.is_evaluated
+                                       ? DecodeRuns(runs, region.range)
+                                       : query::SelectFromRuns(runs, region.range, *query);
   // Other pieces have covered the remaining slots.
   if (decoded && !region.slots.Covers(piece.region.slots)) {
     std::erase_if(decoded->entries,
                   [&](const Entry& entry) { return !region.slots.Contains(entry.key); });
   }
-  if (decoded && query != nullptr && !piece.is_evaluated)
-    query::RecordEvaluator(*query).EvaluateRecords(*decoded);
   if (decoded) ReleaseSparseBuffers(*decoded);
   return decoded;
 }

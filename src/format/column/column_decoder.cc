@@ -1,6 +1,3 @@
-#include <absl/base/config.h>
-#include <sanitizer/asan_interface.h>
-
 #include <algorithm>
 #include <array>
 #include <memory>
@@ -9,7 +6,7 @@
 
 #include "format/column/column_layout.h"
 #include "format/column/field_reader.h"
-#include "format/compression.h"
+#include "format/column/payload_sections.h"
 
 namespace rpstore::format {
 namespace {
@@ -20,29 +17,6 @@ struct Scratch {
   std::array<std::byte, std::size_t{128} << 10> memory;
   RowProgram program;
 };
-
-#ifdef ABSL_HAVE_ADDRESS_SANITIZER
-// Poisons all bytes but the requested ones, so that an overrun of one array is reported.
-class ScratchArena : public std::pmr::monotonic_buffer_resource {
- public:
-  ScratchArena(void* buffer, std::size_t size_bytes)
-      : monotonic_buffer_resource(buffer, size_bytes) {
-    ASAN_POISON_MEMORY_REGION(buffer, size_bytes);
-  }
-
- private:
-  void* do_allocate(std::size_t size_bytes, std::size_t alignment) override {
-    constexpr std::size_t kRedZoneBytes = 128;
-    void* const array =
-        monotonic_buffer_resource::do_allocate(size_bytes + kRedZoneBytes, alignment);
-    ASAN_POISON_MEMORY_REGION(array, size_bytes + kRedZoneBytes);
-    ASAN_UNPOISON_MEMORY_REGION(array, size_bytes);
-    return array;
-  }
-};
-#else
-using ScratchArena = std::pmr::monotonic_buffer_resource;
-#endif
 
 // All keys have the same first `shared_bytes`, and at least `min_bytes`. Up to 16 of the bytes in
 // between almost always decide.
@@ -178,30 +152,11 @@ bool AssembleEntries(RowAssembler& assembler, const FieldReader& reader, const B
 
 bool DecodeColumnPayload(const BlockHeader& header, const DecodeOptions& options,
                          const DecodeKernels& kernels, DecodedEntries& output) {
-  ByteReader payload(header.payload);
-  const std::string_view column_bytes = payload.ReadSizedBytes();
-  payload.ReadBytes(kIntegerPaddingBytes);
-  const auto strings_codec = static_cast<BlockCodec>(payload.ReadByte());
-  const std::uint64_t strings_size = payload.ReadVarint();
-  if (payload.failed() || strings_size > header.raw_bytes || header.entry_count > kMaxColumnRows) {
-    return false;
-  }
   thread_local const auto scratch = std::make_unique_for_overwrite<Scratch>();
   ScratchArena memory(scratch->memory.data(), scratch->memory.size());
-  const auto allocate_padded = [&memory](std::size_t size_bytes) {
-    return static_cast<char*>(memory.allocate(size_bytes + kKernelPaddingBytes));
-  };
-  char* const strings = allocate_padded(strings_size);
-  if (!DecompressBytes(strings_codec, payload.remaining(), {strings, strings_size})) return false;
-  // The strings usually follow the columns as their padding.
-  const char* columns = column_bytes.data();
-  if (kIntegerPaddingBytes + payload.remaining().size() < kKernelPaddingBytes) {
-    char* const copy = allocate_padded(column_bytes.size());
-    column_bytes.copy(copy, column_bytes.size());
-    columns = copy;
-  }
-  FieldReader reader({columns, column_bytes.size()}, {strings, strings_size}, header, kernels,
-                     memory);
+  const std::optional<PayloadSections> sections = ReadPayloadSections(header, memory);
+  if (!sections) return false;
+  FieldReader reader(sections->columns, sections->strings, header, kernels, memory);
   RowAssembler assembler(reader, kernels, scratch->program, memory, output);
   return AssembleEntries(assembler, reader, header, options, output);
 }

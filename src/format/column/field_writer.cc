@@ -288,6 +288,13 @@ void FieldWriter::WriteShapes(std::span<const std::uint8_t> shape_indexes) {
   AppendIntegers(integers_, columns_);
 }
 
+void FieldWriter::CopyField(FieldKind kind, std::string_view columns, std::string_view strings) {
+  if (kind == FieldKind::kEnd) return WriteEnd();
+  StartField(kind);
+  columns_.append(columns);
+  strings_.append(strings);
+}
+
 std::string FieldWriter::FinishPayload() const {
   const BlockCodec codec = strings_.size() > raw_bytes_ / kMinCompressedStringsDivisor
                                ? BlockCodec::kZstd

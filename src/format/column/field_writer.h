@@ -36,6 +36,9 @@ class FieldWriter {
   void WriteText(Cells cells);
   void WriteEnd();
   void WriteShapes(std::span<const std::uint8_t> shape_indexes);
+  // These copy the encoded cells of a field, without its prefix, and shapes from another block.
+  void CopyField(FieldKind kind, std::string_view columns, std::string_view strings);
+  void CopyShapes(std::string_view columns) { columns_.append(columns); }
 
   // Counts the fields since the last WriteEnd.
   std::size_t field_count() const { return field_count_; }

@@ -98,6 +98,20 @@ bool AreDeltasSmaller(std::span<const std::uint64_t> values, std::uint64_t range
   return delta_bytes < CountPackedBytes(values.size(), range_width);
 }
 
+struct ColumnHeader {
+  bool IsValid(std::uint64_t limit) const {
+    return minimum < limit && range < limit - minimum && mode <= Mode::kDeltas;
+  }
+
+  std::uint64_t minimum = 0;
+  std::uint64_t range = 0;
+  Mode mode = Mode::kOffsets;
+};
+
+inline ColumnHeader ReadColumnHeader(ByteReader& reader) {
+  return {reader.ReadVarint(), reader.ReadVarint(), static_cast<Mode>(reader.ReadByte())};
+}
+
 }  // namespace
 
 void AppendIntegers(std::span<std::uint64_t> values, std::string& output) {
@@ -132,10 +146,9 @@ void AppendIntegers(std::span<std::uint64_t> values, std::string& output) {
 std::optional<IntegerColumn> ReadIntegers(ByteReader& reader, std::uint64_t limit,
                                           RowSelection rows, const DecodeKernels& kernels,
                                           std::uint64_t* values) {
-  const std::uint64_t minimum = reader.ReadVarint();
-  const std::uint64_t range = reader.ReadVarint();
-  const auto mode = static_cast<Mode>(reader.ReadByte());
-  if (minimum >= limit || range >= limit - minimum || mode > Mode::kDeltas) return std::nullopt;
+  const ColumnHeader header = ReadColumnHeader(reader);
+  if (!header.IsValid(limit)) return std::nullopt;
+  const auto [minimum, range, mode] = header;
   const IntegerColumn column{values + rows.first, minimum, minimum + range};
   if (mode == Mode::kOffsets) {
     if (!UnpackBits(reader, minimum, range, std::bit_width(range), rows, kernels, values))
@@ -154,6 +167,30 @@ std::optional<IntegerColumn> ReadIntegers(ByteReader& reader, std::uint64_t limi
     value = minimum + offset;
   }
   return column;
+}
+
+bool LocateIntegers(ByteReader& reader, std::uint64_t limit, std::size_t count,
+                    PackedIntegers& column) {
+  const char* const start = reader.remaining().data();
+  const ColumnHeader header = ReadColumnHeader(reader);
+  if (!header.IsValid(limit)) return false;
+  column.min = header.minimum;
+  column.max = header.minimum + header.range;
+  column.count = count;
+  column.has_deltas = header.mode == Mode::kDeltas;
+  if (column.has_deltas) {
+    reader.ReadVarint();
+    for (std::size_t first = 0; first < count; first += kDeltaGroupSize) {
+      const unsigned width = reader.ReadByte();
+      if (width > kMaxIntegerBits) return false;
+      reader.ReadBytes(CountPackedBytes(std::min(kDeltaGroupSize, count - first), width));
+    }
+  } else {
+    column.width = std::bit_width(header.range);
+    column.packed = reader.ReadBytes(CountPackedBytes(count, column.width)).data();
+  }
+  column.encoded = {start, reader.remaining().data()};
+  return !reader.failed() && column.width <= kMaxIntegerBits;
 }
 
 }  // namespace rpstore::format

@@ -47,4 +47,31 @@ std::optional<IntegerColumn> ReadIntegers(ByteReader& reader, std::uint64_t limi
                                           RowSelection rows, const DecodeKernels& kernels,
                                           std::uint64_t* values);
 
+// Returns at least kMaxIntegerBits bits of `packed`, from `first_bit` on.
+inline std::uint64_t LoadBits(const char* packed, std::size_t first_bit) {
+  return LoadInteger<std::uint64_t>(packed + first_bit / 8) >> first_bit % 8;
+}
+
+// A valid column that has not been unpacked.
+struct PackedIntegers {
+  // Requires !has_deltas.
+  std::uint64_t GetOffsetValue(std::size_t index) const {
+    const std::uint64_t mask = (std::uint64_t{1} << width) - 1;
+    return min + std::min(max - min, LoadBits(packed, index * width) & mask);
+  }
+
+  std::string_view encoded;  // The input of ReadIntegers.
+  const char* packed = nullptr;
+  const std::uint64_t* unpacked = nullptr;  // For the user to set.
+  std::uint64_t min = 0;
+  std::uint64_t max = 0;
+  std::uint32_t count = 0;
+  std::uint8_t width = 0;
+  bool has_deltas = false;
+};
+
+// Skips a column of `count` rows, and describes it in `column`. Fails where ReadIntegers does.
+bool LocateIntegers(ByteReader& reader, std::uint64_t limit, std::size_t count,
+                    PackedIntegers& column);
+
 }  // namespace rpstore::format
