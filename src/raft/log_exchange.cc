@@ -10,6 +10,11 @@
 #include "raft/raft.h"
 
 namespace rpstore::raft {
+namespace {
+
+constexpr std::int64_t kRelayTimeoutTicks = 20;
+
+}  // namespace
 
 bool Raft::CanExchangeLogs() const {
   return !IsLeader() && verified_ && std::ranges::none_of(fenced(), [this](NodeId node) {
@@ -50,8 +55,10 @@ void Raft::HandleExchange(Message message) {
   }
 }
 
-// A log that ends in the current term is a prefix of the leader's.
+// A log that ends in the current term is a prefix of the leader's. Only one batch is in flight: a
+// saturated follower asks once per read, long before it has received the previous answer.
 bool Raft::CanRelayEntriesAfter(LogPosition position) const {
+  if (position < relayed_position_ && tick_count_ < relay_expiry_tick_) return false;
   const LogPosition last = log_.GetLastPosition();
   return last.term == term() && position.term == term() && position.index < last.index &&
          log_.Contains(position);
@@ -88,6 +95,8 @@ void Raft::FlushExchanges() {
     if (CanRelayEntriesAfter(exchange.durable_position)) {
       message.position = exchange.durable_position;
       message.entries = log_.CopyEntries(message.position.index + 1, options_.max_append_bytes);
+      relayed_position_ = message.entries.back().position;
+      relay_expiry_tick_ = tick_count_ + kRelayTimeoutTicks;
     }
     effects_.messages.push_back(std::move(message));
   }

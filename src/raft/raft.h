@@ -357,6 +357,9 @@ class Raft {
   bool leader_idle_ = false;
   NodeId blocked_node_{};
   std::map<NodeId, LogExchange> exchanges_;
+  // The last entry that was relayed to another follower, and when it counts as lost.
+  LogPosition relayed_position_;
+  std::int64_t relay_expiry_tick_ = 0;
   // It is not persisted, so a replica assumes that its whole log was exchanged when it starts, and
   // again when it becomes verified.
   LogPosition exchanged_position_ = log_.GetLastPosition();

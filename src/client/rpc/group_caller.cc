@@ -232,6 +232,12 @@ void GroupCaller::CheckLoss(Attempt& attempt, TimePoint now) const {
   attempt.was_retransmitted = context_.transport->IsUnacknowledgedSince(attempt.target, now);
 }
 
+bool GroupCaller::IsQueuedAtRecipient(const Attempt& attempt, TimePoint now) const {
+  return attempt.target.id == working_recipient_ && working_recipient_time_ > attempt.send_time &&
+         now < attempt.send_time + context_.timeout / 2 &&
+         !context_.transport->IsUnacknowledgedSince(attempt.target, now);
+}
+
 bool GroupCaller::CheckTimeout(Attempt& attempt, TimePoint now) {
   CheckLoss(attempt, now);
   if (now < attempt.send_time + attempt.timeout) return false;
@@ -240,7 +246,10 @@ bool GroupCaller::CheckTimeout(Attempt& attempt, TimePoint now) {
   const bool is_lost_forward =
       group_ == GroupId{} && shared_.last_prompt_send_time >= GetStallTime(attempt);
   // The replies may have become slower since the attempt got its timeout.
-  if (now >= GetStallTime(attempt) && (is_lost_forward || TryAdmitResend(now))) return true;
+  if (now >= GetStallTime(attempt) && !IsQueuedAtRecipient(attempt, now) &&
+      (is_lost_forward || TryAdmitResend(now))) {
+    return true;
+  }
   context_.runtime.HitProbe("client.write_timeout_extended");
   attempt.timeout = now - attempt.send_time + GetExpectedLatency();
   return false;
@@ -259,13 +268,17 @@ bool GroupCaller::TryStartLookup(const Attempt& attempt, const std::string& key,
   context_.health.SuspectNode(attempt.target, Suspicion::kSlow);
   shared_.leaders.ResolveGroup(
       group_, key, shared_.relays.FindRelay(group_), slowdown,
-      [this, key, stall, is_relayed = attempt.is_relayed,
-       due_time = std::exchange(next_lookup_time_, TimePoint::max()),
+      [this, key, stall, is_relayed = attempt.is_relayed, target = attempt.target.id,
+       leader = attempt.leader, due_time = std::exchange(next_lookup_time_, TimePoint::max()),
        done = std::move(done)](const Result<LeaderResolver::GroupAnswer>& answer) mutable {
         const bool is_only_slow = answer && answer->reply.is_leader_active() &&
                                   context_.view.FindOwner(key).group == group_;
         // A relay that is alive reports a new leader by itself.
         next_lookup_time_ = due_time + (is_only_slow || is_relayed ? stall : Duration{});
+        if (is_relayed ? answer && answer->node.id == target : is_only_slow && target == leader) {
+          working_recipient_ = target;
+          working_recipient_time_ = context_.runtime.Now();
+        }
         if (answer) UpdateRelay(key, *answer);
         done();
       });

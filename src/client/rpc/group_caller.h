@@ -99,6 +99,9 @@ class GroupCaller {
   bool TryAdmitResend(TimePoint now);
   // Returns whether most replies are late, so that a stall says little about its recipient.
   bool AreRepliesLate() const;
+  // Returns whether `attempt` has reached a working recipient, so that a resend would only queue
+  // behind it.
+  bool IsQueuedAtRecipient(const Attempt& attempt, TimePoint now) const;
   void CheckLoss(Attempt& attempt, TimePoint now) const;
   const Peer* ChooseRelay();
   const Peer& ChooseMember(const RetryState& miss_failures) const;
@@ -114,6 +117,9 @@ class GroupCaller {
   TimePoint retry_time_;
   TimePoint next_lookup_time_;
   TimePoint unavailable_keys_until_;
+  // The last recipient that a look-up has shown to be working, and when.
+  NodeId working_recipient_{};
+  TimePoint working_recipient_time_;
   // A success resets the rest.
   RetryState retry_;
   Status last_error_;

@@ -122,6 +122,15 @@ bool ScanHedger::TryLateHedge(PendingRequest& request, TimePoint now, TimePoint 
     return false;
   }
   request.call->SuspectAwaitedPeer();
+  request.call->MarkOverdue();
+  // The node itself gives up after half of the timeout.
+  if (age < timeout_ / 2 && context_.reads.replicas.IsGroupBacklogged(plan.group) &&
+      !context_.transport->IsUnacknowledgedSince(slow_peer, now)) {
+    context_.runtime.HitProbe("client.hedge_awaits_backlog");
+    CountRefusal(request);
+    request.late_hedge_time = now + std::max(age / 4, GetLateDelay(request, 0));
+    return false;
+  }
   // A hedge could only go to the same seed. That names other nodes even if its disk hangs.
   if (context_.view.contacts().size() == 1)
     context_.resolver.LocateKey(plan.regions.front().range.low, [] {});

@@ -20,6 +20,29 @@ void ReplicaSelector::RecordLoad(NodeId node, const wire::ReplyHeader& header) {
                     runtime_.Now() + NodeHealth::kAvoidanceTime};
 }
 
+std::shared_ptr<void> ReplicaSelector::RecordOverdueRequest(GroupId group, NodeId node) {
+  if (overdue_requests_.size() == kMaxSamples) overdue_requests_.clear();
+  std::weak_ptr<void>& reference = overdue_requests_[{group, node}];
+  std::shared_ptr<void> token = reference.lock();
+  if (!token) reference = token = std::make_shared<char>();
+  return token;
+}
+
+void ReplicaSelector::RecordPromptReply(GroupId group, NodeId node) {
+  overdue_requests_.erase({group, node});
+}
+
+bool ReplicaSelector::IsGroupBacklogged(GroupId group) const {
+  const GroupRoute* route = overdue_requests_.empty() ? nullptr : view_.FindRoute(group);
+  const auto has_overdue_request = [&](const Peer& member) {
+    const auto entry = overdue_requests_.find({group, member.id});
+    return entry != overdue_requests_.end() && !entry->second.expired();
+  };
+  return route != nullptr && absl::c_all_of(route->members, has_overdue_request) &&
+         absl::c_any_of(route->members,
+                        [this](const Peer& member) { return IsSaturated(member.id); });
+}
+
 std::optional<std::uint32_t> ReplicaSelector::FindIdlePercent(NodeId node) const {
   const auto sample = samples_.find(node);
   if (sample == samples_.end() || sample->second.expiry_time <= runtime_.Now()) return std::nullopt;
@@ -78,6 +101,7 @@ bool ReplicaSelector::IsSaturated(NodeId node) const {
 const Peer* ReplicaSelector::FindReadableLeader(GroupId group) const {
   const Peer* leader = view_.FindLeader(group);
   if (leader == nullptr) return nullptr;
+  if (IsGroupBacklogged(group)) return leader;
   // No follower of a saturated group is faster, and its barrier would add to the leader's load.
   // The client therefore leaves such a leader only if it has stopped answering.
   const bool is_saturated =

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
 #include <optional>
 
 #include "client/cluster_view.h"
@@ -19,6 +20,13 @@ class ReplicaSelector {
       : runtime_(runtime), view_(view), health_(health), follower_rotation_(runtime.random()()) {}
 
   void RecordLoad(NodeId node, const wire::ReplyHeader& header);
+
+  // A request counts as overdue until the result is destroyed, or its node answers one promptly.
+  [[nodiscard]] std::shared_ptr<void> RecordOverdueRequest(GroupId group, NodeId node);
+  void RecordPromptReply(GroupId group, NodeId node);
+  // Returns whether a member of `group` is saturated, and each one has an overdue request. A
+  // further request would then only queue behind those.
+  bool IsGroupBacklogged(GroupId group) const;
 
   // Returns the equally good recipients of a request for `group`, at least one. `rotation` selects
   // the first.
@@ -52,6 +60,7 @@ class ReplicaSelector {
   const NodeHealth& health_;
   const std::uint64_t follower_rotation_;
   absl::flat_hash_map<NodeId, LoadSample> samples_;
+  absl::flat_hash_map<std::pair<GroupId, NodeId>, std::weak_ptr<void>> overdue_requests_;
 };
 
 }  // namespace rpstore::client

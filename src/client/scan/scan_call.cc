@@ -28,6 +28,7 @@ void ScanCall::Send(const wire::ScanRequest& message, Duration timeout, Completi
 void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
   times_.handshake_time = context_.transport->GetHandshakeTime(plan_.target);
   times_.reply_time = context_.runtime.Now();
+  overdue_token_ = nullptr;
   wire::ScanReply reply;
   const Status status = context_.ReceiveReply(plan_.target, answer, reply);
   if (!status.ok()) return done(*this, status, reply, {});
@@ -43,6 +44,7 @@ void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
       ->AwaitResult([self = shared_from_this(), reply = std::move(reply),
                      attachment = answer->attachment,
                      done = std::move(done)](Status result) mutable {
+        self->overdue_token_ = nullptr;
         if (result.ok())
           result = self->awaited_check_.lock()->CheckLeaderReply(self->context_, reply);
         if (result.ok()) self->is_answered_ = true;
@@ -53,8 +55,10 @@ void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
 void ScanCall::RecordReply(const Incoming& answer, const wire::ScanReply& reply) {
   ReadState& reads = context_.reads;
   reads.reporter.SetRecipient(plan_.target);
-  if (!HasCoveringPiece(reply)) return;
-  if (reply.header().forwards() == 0) reads.replicas.RecordLoad(answer.sender, reply.header());
+  const bool is_covering = HasCoveringPiece(reply);
+  if (reply.header().forwards() == 0 && (is_covering || reply.header().busy_percent() > 0))
+    reads.replicas.RecordLoad(answer.sender, reply.header());
+  if (!is_covering) return;
   using std::chrono::microseconds;
   // The wait in a barrier is for other nodes.
   const Duration latency =
@@ -63,6 +67,7 @@ void ScanCall::RecordReply(const Incoming& answer, const wire::ScanReply& reply)
     context_.health.RecordLateAnswer(plan_.target, times_.send_time);
   } else {
     context_.health.RecordPromptAnswer(plan_.target);
+    if (!was_overdue_) reads.replicas.RecordPromptReply(plan_.group, plan_.target.id);
   }
   reads.hedge_policy.RecordReply(
       {.request_class = GetRequestClass(),
@@ -79,6 +84,11 @@ void ScanCall::RecordReply(const Incoming& answer, const wire::ScanReply& reply)
 void ScanCall::SuspectAwaitedPeer() {
   context_.health.SuspectNode(GetAwaitedPeer(), Suspicion::kSlow);
   if (const std::shared_ptr<TermCheck> check = awaited_check_.lock()) check->MarkOverdue();
+}
+
+void ScanCall::MarkOverdue() {
+  was_overdue_ = true;
+  overdue_token_ = context_.reads.replicas.RecordOverdueRequest(plan_.group, GetAwaitedPeer().id);
 }
 
 bool ScanCall::AwaitsBothFollowers() const {

@@ -35,6 +35,8 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   bool AwaitsBothFollowers() const;
   // The suspicion lasts until that peer answers.
   void SuspectAwaitedPeer();
+  // See ReplicaSelector::RecordOverdueRequest.
+  void MarkOverdue();
   // Its reply then counts as a duplicate.
   void MarkHedgedEarly() { is_hedged_early_ = true; }
   const PlannedRequest& plan() const { return plan_; }
@@ -50,8 +52,10 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   std::shared_ptr<TermCheck> term_check_;   // Until the reply.
   std::weak_ptr<TermCheck> awaited_check_;  // After the reply. The check then owns this call.
   ScanTimeline::RequestTimes times_;
+  std::shared_ptr<void> overdue_token_;
   bool is_answered_ = false;
   bool is_hedged_early_ = false;
+  bool was_overdue_ = false;
 };
 
 }  // namespace rpstore::client

@@ -23,6 +23,8 @@ constexpr Duration kMaxRoundTimeout = 2 * kRequestTimeout;
 // A reply about a group delays the news of an election by as long as it is reused.
 constexpr Duration kElectionReplyLifetime = milliseconds(10);
 constexpr Duration kActiveLeaderReplyLifetime = milliseconds(100);
+// Queries that keep arriving under an active leader show an overload, which they would deepen.
+constexpr int kMaxActiveLeaderExtensions = 3;
 constexpr Duration kPageReplyLifetime = milliseconds(250);
 
 // A request of this node itself, whose reply goes to a callback.
@@ -101,6 +103,14 @@ void SharedLookups::FindOwner(Query query, const wire::RequestHeader& header, Co
 
 void SharedLookups::StartRound(const LookupId& id) {
   Lookup& lookup = lookups_.at(id);
+  // The known route is then the best answer. A client would take silence for a failure of its
+  // relay.
+  if (AreFollowersBacklogged(id.first)) {
+    context_.runtime.HitProbe("lookup.answered_from_known_route");
+    lookup.reply.emplace();
+    ScheduleExpiry(id, kFirstRoundTimeout, 0);
+    return CompleteWaiters(lookup);
+  }
   if (lookup.round_count == kMaxRounds) {
     context_.runtime.HitProbe("lookup.failed");
     return CompleteWaiters(lookups_.extract(id).mapped());
@@ -128,6 +138,18 @@ std::vector<const Peer*> SharedLookups::ListDelegates(GroupId group) const {
     }
   }
   return delegates;
+}
+
+bool SharedLookups::AreFollowersBacklogged(GroupId group) const {
+  const std::optional<GroupRoute> route = locator_.adjustments().FindRoute(group);
+  if (!route || route->members.size() < placement::kReplicasPerGroup) return false;
+  const TimePoint now = context_.runtime.Now();
+  return absl::c_all_of(route->members, [&](const Peer& member) {
+    if (member.id == route->leader) return true;
+    const auto query = pending_queries_.find({group, member.id});
+    return query != pending_queries_.end() && now >= query->second + kFirstRoundTimeout &&
+           !context_.transport.IsUnacknowledgedSince(member, now);
+  });
 }
 
 void SharedLookups::AskGroup(const LookupId& id, const Lookup& lookup) {
@@ -160,8 +182,11 @@ void SharedLookups::AskGroup(const LookupId& id, const Lookup& lookup) {
 
 void SharedLookups::AskNode(const LookupId& id, const Peer& node,
                             const wire::LocateRequest& request) {
-  context_.transport.Call(node, MessageType::kLocate, request, {}, kRequestTimeout,
-                          [this, id](const Result<Incoming>& result) {
+  const std::pair query(id.first, node.id);
+  if (!pending_queries_.emplace(query, context_.runtime.Now()).second) return;
+  context_.transport.Call(node, MessageType::kLocate, request, {}, kMaxRoundTimeout,
+                          [this, id, query](const Result<Incoming>& result) {
+                            pending_queries_.erase(query);
                             wire::LocateReply reply;
                             if (!result || !result->ParseBody(reply)) return;
                             if (!reply.has_relay())
@@ -187,19 +212,33 @@ void SharedLookups::HandleReply(const LookupId& id, const wire::LocateReply& rep
     context_.membership.PublishGroup(FromWire(route));
   }
   const auto entry = lookups_.find(id);
-  if (entry == lookups_.end() || entry->second.reply) return;
+  if (entry == lookups_.end()) return;
   Lookup& lookup = entry->second;
+  if (lookup.reply && lookup.reply->has_header()) return;
   // A broadcast is the last resort. If it found no owner of the look-up's key, further rounds would
   // only fail the waiters for other keys too.
   if (reply.header().adjustment().routes().empty() && !reply.header().broadcast()) return;
   lookup.reply = reply;
   const Duration group_lifetime =
       reply.is_leader_active() ? kActiveLeaderReplyLifetime : kElectionReplyLifetime;
-  lookup.timer =
-      context_.runtime.Schedule((id.first == GroupId{} ? kPageReplyLifetime : group_lifetime) +
-                                    2 * context_.runtime.GetLoad().queue_delay,
-                                [this, entry] { lookups_.erase(entry); });
+  const bool is_for_page = id.first == GroupId{};
+  ScheduleExpiry(id,
+                 (is_for_page ? kPageReplyLifetime : group_lifetime) +
+                     2 * context_.runtime.GetLoad().queue_delay,
+                 !is_for_page && reply.is_leader_active() ? kMaxActiveLeaderExtensions : 0);
   CompleteWaiters(lookup);
+}
+
+void SharedLookups::ScheduleExpiry(const LookupId& id, Duration lifetime, int extension_count) {
+  const auto entry = lookups_.find(id);
+  entry->second.timer =
+      context_.runtime.Schedule(lifetime, [=, this, query_count = entry->second.query_count] {
+        if (extension_count == 0 || entry->second.query_count == query_count) {
+          lookups_.erase(entry);
+        } else {
+          ScheduleExpiry(entry->first, lifetime, extension_count - 1);
+        }
+      });
 }
 
 void SharedLookups::CompleteWaiters(Lookup& lookup) {

@@ -41,16 +41,21 @@ class SharedLookups {
     std::vector<std::pair<Query, Completion>> waiters;
     int round_count = 0;
     int query_count = 0;
+    // Without a header, if the followers are backlogged.
     std::optional<wire::LocateReply> reply;
     std::unique_ptr<Timer> timer;  // Starts the next round or, after the reply, erases the entry.
   };
 
   LookupId GetLookupId(const Query& query) const;
   void StartRound(const LookupId& id);
+  // Returns whether the queries to all followers of `group` have been delivered, but are overdue.
+  bool AreFollowersBacklogged(GroupId group) const;
   void AskGroup(const LookupId& id, const Lookup& lookup);
   void AskNode(const LookupId& id, const Peer& node, const wire::LocateRequest& request);
   void AskIndex(const LookupId& id, const Lookup& lookup);
   void HandleReply(const LookupId& id, const wire::LocateReply& reply);
+  // Reuses the reply for `lifetime`, and up to `extension_count` times again while queries arrive.
+  void ScheduleExpiry(const LookupId& id, Duration lifetime, int extension_count);
   void CompleteWaiters(Lookup& lookup);
   void SetRelay(const Lookup& lookup, GroupId owner, wire::LocateReply& answer) const;
   Result<wire::LocateReply> MakeAnswer(const Lookup& lookup, const Query& query) const;
@@ -60,6 +65,8 @@ class SharedLookups {
   Forwarder& forwarder_;
   prometheus::Counter& shared_answers_;
   std::map<LookupId, Lookup> lookups_;
+  // The send times of unanswered queries. A node gets one at a time for each group.
+  std::map<std::pair<GroupId, NodeId>, TimePoint> pending_queries_;
   std::size_t waiter_count_ = 0;
 };
 

@@ -202,12 +202,11 @@ void WriteRelay::LookUpLeader(const Destination& destination) {
       context_.transport.IsUnacknowledgedSince(queue.leader, now - kMaxUnacknowledgedTime)) {
     return RefuseCutOffQueue(destination);
   }
-  ScheduleLookup(destination, GetMaxLeaderSilence() / kLookupsPerLeaderSilence);
+  ScheduleLookup(destination, std::max(GetMaxLeaderSilence(), (now - enqueue_time) / 2) /
+                                  kLookupsPerLeaderSilence);
   if (!lookups_.CanAnswer(destination.first)) return;
-  wire::RequestHeader header;
-  header.set_forwards(1);  // Asks the members, also if this node is no delegate of the group.
   lookups_.FindOwner(
-      {destination.first, queue.key}, header,
+      {destination.first, queue.key}, wire::RequestHeader(),
       [this, destination](const Result<wire::LocateReply>& answer) {
         const auto has_new_leader = [&](const wire::Route& route) {
           return GroupId{route.group()} == destination.first && route.leader() != 0 &&
