@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "format/block_builder.h"
+#include "format/byte_coding.h"
 #include "format/commit_time_column.h"
 #include "protocol/frame.h"
 #include "storage/bloom_filter.h"
@@ -40,6 +41,11 @@ void AddBlocks(Corpus& corpus) {
        {BlockCodec::kNone, BlockCodec::kLz4, BlockCodec::kZstd, BlockCodec::kColumns}) {
     const Slice block = EncodeBlock(entries, codec);
     corpus.emplace("block", block.view());
+    std::string list;
+    for (const Slice& listed : EncodeBlocks(entries, {codec, CountRawBytes(entries) / 2})) {
+      format::AppendSizedBytes(list, listed.view());
+    }
+    corpus.emplace("block_list", list);
     const Slice column = EncodeCommitTimes(block, entries);
     corpus.emplace("commit_time_column",
                    static_cast<char>(entries.size() - 1) + std::string(column.view()));

@@ -72,6 +72,24 @@ std::string KeyGenerator::DrawUsedKey() {
   return used_keys_[used_keys_.size() - 1 - random_.DrawIndex(window)];
 }
 
+std::vector<std::string> KeyGenerator::DrawAdjacentKeys(std::size_t count) {
+  constexpr std::size_t kMaxSuffixBytes = 8;
+  if (adjacent_prefix_.empty() || random_.DrawBoolean(0.3)) {
+    adjacent_prefix_ = random_.DrawBoolean(0.5) ? DrawNewKey() : DrawUsedKey();
+    adjacent_prefix_.resize(std::min(adjacent_prefix_.size(), kMaxKeyBytes - kMaxSuffixBytes));
+  } else if (random_.DrawBoolean(0.3)) {
+    adjacent_number_ -= random_.DrawIndex(std::min(adjacent_number_, count) + 1);  // An overlap.
+  }
+  std::vector<std::string> keys;
+  while (keys.size() < count) {
+    std::string& key =
+        keys.emplace_back(fmt::format("{}+{:06}", adjacent_prefix_, adjacent_number_++));
+    if (generation_ > 0) key.push_back(kGenerationSuffixes.at(generation_ - 1));
+  }
+  for (int index = 0; index < 3; ++index) used_keys_.push_back(keys[random_.DrawIndex(count)]);
+  return keys;
+}
+
 std::string KeyGenerator::DrawBound() {
   std::string key = DrawUsedKey();
   if (random_.DrawBoolean(0.3))

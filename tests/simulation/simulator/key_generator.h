@@ -23,6 +23,8 @@ class KeyGenerator {
   std::string DrawNewKey();
   // Returns a key that DrawNewKey has returned, with a bias to the latest ones.
   std::string DrawUsedKey();
+  // Returns `count` ascending keys that extend a new or a used key. Some become used keys.
+  std::vector<std::string> DrawAdjacentKeys(std::size_t count);
   // Returns a used key, its successor or a prefix of it.
   std::string DrawBound();
 
@@ -47,6 +49,8 @@ class KeyGenerator {
   const Timestamp retention_cutoff_;
   std::size_t generation_ = 0;
   std::vector<std::string> used_keys_;
+  std::string adjacent_prefix_;  // Of the last DrawAdjacentKeys.
+  std::size_t adjacent_number_ = 0;
 };
 
 }  // namespace rpstore

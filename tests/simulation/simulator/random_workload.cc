@@ -43,6 +43,8 @@ RandomWorkload::RandomWorkload(SimCluster& cluster, std::uint64_t seed,
     weights.push_back(weight * random_.DrawOneOf({0.3, 1.0, 2.0}));
     issuers_.push_back(issuer);
   }
+  weights.push_back(random_.DrawOneOf({0.0, 0.0, 0.5, 1.5}));
+  issuers_.push_back(&RandomWorkload::IssueBlockLoad);
   issuer_distribution_ = {weights.begin(), weights.end()};
 }
 
@@ -116,13 +118,15 @@ Mutation RandomWorkload::DrawMutation() {
     mutation = {random_.DrawOneOf({Kind::kInsert, Kind::kInsert, Kind::kPut}), keys_.DrawNewKey()};
   }
   if (mutation.kind == Kind::kErase) return mutation;
-  // Unique values tell the checker which write a read observed.
-  mutation.value = fmt::format("v{}:", ++value_count_);
-  for (const std::size_t size = random_.DrawIndex(max_value_bytes_);
-       mutation.value.size() < size;) {
-    mutation.value += std::to_string(random_.engine()());
-  }
+  mutation.value = MakeValue(random_.DrawIndex(max_value_bytes_));
   return mutation;
+}
+
+// Unique values tell the checker which write a read observed.
+std::string RandomWorkload::MakeValue(std::size_t size_bytes) {
+  std::string value = fmt::format("v{}:", ++value_count_);
+  while (value.size() < size_bytes) value += std::to_string(random_.engine()());
+  return value;
 }
 
 ScanOptions RandomWorkload::DrawScanOptions() {
@@ -136,9 +140,14 @@ ScanOptions RandomWorkload::DrawScanOptions() {
 }
 
 void RandomWorkload::StartWrite(SimClient& client, std::size_t mutation_count) {
+  std::vector<Mutation> mutations(mutation_count);
+  std::ranges::generate(mutations, [this] { return DrawMutation(); });
+  StartMutations(client, std::move(mutations));
+}
+
+void RandomWorkload::StartMutations(SimClient& client, std::vector<Mutation> candidates) {
   std::vector<Mutation> mutations;
-  for (; mutation_count > 0; --mutation_count) {
-    Mutation mutation = DrawMutation();
+  for (Mutation& mutation : candidates) {
     int& unresolved_count = unresolved_write_counts_[mutation.key];
     if (unresolved_count == kMaxUnresolvedWritesPerKey) continue;
     ++unresolved_count;
@@ -162,6 +171,16 @@ void RandomWorkload::IssueWrite(SimClient& client) { StartWrite(client, 1); }
 
 void RandomWorkload::IssueBatch(SimClient& client) {
   StartWrite(client, 2 + random_.DrawIndex(20));
+}
+
+void RandomWorkload::IssueBlockLoad(SimClient& client) {
+  const Mutation::Kind kind =
+      random_.DrawBoolean(0.7) ? Mutation::Kind::kInsert : Mutation::Kind::kPut;
+  std::vector<Mutation> mutations;
+  for (std::string& key : keys_.DrawAdjacentKeys(36 + random_.DrawIndex(50))) {
+    mutations.push_back({kind, std::move(key), MakeValue(1000)});
+  }
+  StartMutations(client, std::move(mutations));
 }
 
 void RandomWorkload::IssueEraseRange(SimClient& client) {

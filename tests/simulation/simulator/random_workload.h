@@ -33,10 +33,14 @@ class RandomWorkload {
   SimClient& DrawClient();
   Mutation DrawMutation();
   ScanOptions DrawScanOptions();
+  std::string MakeValue(std::size_t size_bytes);
   void StartWrite(SimClient& client, std::size_t mutation_count);
+  void StartMutations(SimClient& client, std::vector<Mutation> candidates);
 
   void IssueWrite(SimClient& client);
   void IssueBatch(SimClient& client);
+  // Issues a sorted batch that is large enough to be sent as blocks.
+  void IssueBlockLoad(SimClient& client);
   void IssueEraseRange(SimClient& client);
   void IssueGet(SimClient& client);
   void IssueScan(SimClient& client);

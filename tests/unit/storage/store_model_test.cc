@@ -26,7 +26,7 @@ class ModelRun {
     harness_.machine().disk().SetLatency(milliseconds(0), milliseconds(1 + DrawBelow(20)));
   }
 
-  void RunSteps() {
+  void RunSteps(bool puts_blocks) {
     using Step = void (ModelRun::*)();
     const std::vector<Step> steps = {
         &ModelRun::WriteKeys,      &ModelRun::AdvanceTime,      &ModelRun::CheckKey,
@@ -37,6 +37,7 @@ class ModelRun {
     std::discrete_distribution<std::size_t> weights{60, 40, 20, 20, 4, 8, 6, 8, 3, 4, 2, 3, 1, 2};
     for (int step = 0; step < kStepsPerSeed && !testing::Test::HasFailure(); ++step) {
       (this->*steps[weights(random_)])();
+      if (puts_blocks && DrawBelow(4) == 0) PutBlocks();
     }
     harness_.machine().disk().SetFull(false);
     // An injected sync failure may still be pending.
@@ -166,6 +167,31 @@ class ModelRun {
     }
     EXPECT_TRUE(store().AddRuns(range, runs).ok());
   }
+  // Writes adjacent keys in several calls, mostly into a gap, as a bulk load does.
+  void PutBlocks() {
+    const std::string prefix = DrawKey() + std::to_string(DrawBelow(1000));
+    for (std::uint64_t call_count = 1 + DrawBelow(4); call_count > 0; --call_count) {
+      RecordMap records;
+      const std::string call_prefix = prefix + std::to_string(DrawBelow(10));
+      for (std::uint64_t count = 1 + DrawBelow(12); count > 0; --count) {
+        records[DrawBelow(50) == 0 ? DrawKey() : call_prefix + std::to_string(DrawBelow(100))] =
+            DrawValue();
+      }
+      const KeyRange bounds{records.begin()->first, records.rbegin()->first + '\0'};
+      const KeyRange clip = DrawBelow(8) == 0 ? bounds.Intersect(DrawRange()) : bounds;
+      if (store().IsRangeEmpty(bounds)) {
+        harness_.machine().runtime().HitProbe("test.range_was_empty");
+        EXPECT_EQ(ClipRecords(model_.records, bounds), RecordMap());
+      }
+      store().SetCommitTime(DrawCommitTime());
+      std::vector<Entry> entries;
+      for (const auto& [key, value] : records) {
+        entries.push_back({key, value});
+        if (clip.Contains(key)) WriteModel(key, value, store().GetCommitTime());
+      }
+      EXPECT_TRUE(store().PutBlocks({clip, EncodeBlocks(entries, {.block_bytes = 200})}).ok());
+    }
+  }
   void ChangeExpiry() {
     const Timestamp cutoff(std::chrono::seconds(DrawBelow(time_count_ * 3 / 4)));
     store().SetExpiryCutoff(cutoff);
@@ -291,15 +317,29 @@ class ModelRun {
 
 class StoreModelTest : public testing::TestWithParam<int> {};
 
-TEST_P(StoreModelTest, MatchesModelThroughFaults) {
+SimulatedWorld::ProbeCounts RunSeeds(int first_seed, int seed_count, bool puts_blocks) {
   SimulatedWorld::ProbeCounts probe_counts;
-  for (int index = 0; index < kSeedsPerTest && !HasFailure(); ++index) {
-    const std::uint64_t seed = GetParam() * kSeedsPerTest + index;
+  for (int seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure();
+       ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     ModelRun run(seed);
-    run.RunSteps();
+    run.RunSteps(puts_blocks);
     for (const auto& [name, count] : run.probe_counts()) probe_counts[name] += count;
   }
+  return probe_counts;
+}
+
+TEST_P(StoreModelTest, MatchesModelWithPutBlocks) {
+  constexpr int kSeedCount = 3;
+  SimulatedWorld::ProbeCounts probe_counts =
+      RunSeeds(GetParam() * kSeedCount, kSeedCount, /*puts_blocks=*/true);
+  EXPECT_GT(probe_counts["test.range_was_empty"], 0);
+  EXPECT_GT(probe_counts["storage.blocks_put_above_entries"], 0);
+}
+
+TEST_P(StoreModelTest, MatchesModelThroughFaults) {
+  SimulatedWorld::ProbeCounts probe_counts =
+      RunSeeds(GetParam() * kSeedsPerTest, kSeedsPerTest, /*puts_blocks=*/false);
   for (const char* probe :
        {"storage.flush_failed", "storage.compaction_finished", "storage.compaction_failed",
         "storage.erased_during_compaction", "storage.segments_deleted", "storage.scrub_passed"}) {
