@@ -1,13 +1,12 @@
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cstring>
 #include <memory>
 #include <vector>
 
 #include "format/block_builder.h"
-#include "format/byte_coding.h"
 #include "format/column/column_layout.h"
+#include "format/column/encode_kernels.h"
 #include "format/column/field_splitter.h"
 
 namespace rpstore::format {
@@ -47,34 +46,13 @@ struct PaddedRows {
   std::vector<std::string_view> values;
 };
 
-// Returns the number of field separators in the padded `value`, modulo 256. Values with an equal
-// number probably have the same fields.
-std::uint8_t CountSeparators(std::string_view value) {
-  using Bytes = signed char __attribute__((vector_size(16)));
-  constexpr Bytes kOffsets = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
-  using Counts = unsigned char __attribute__((vector_size(16)));  // They wrap around.
-  Counts counts = {};
-  const auto match_separators = [&value] {
-    const auto text = LoadInteger<Bytes>(value.data());
-    return (text == ',') + (text == ';') + (text == '|') + (text == '\t');
-  };
-  for (; value.size() >= sizeof(Bytes); value.remove_prefix(sizeof(Bytes))) {
-    counts -= std::bit_cast<Counts>(match_separators());
-  }
-  counts -= std::bit_cast<Counts>(match_separators() &
-                                  (kOffsets < static_cast<signed char>(value.size())));
-  const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(counts);
-  return (words[0] + words[1]) * 0x0101010101010101 >> 56;
-}
-
-// Sets the shape of each row and returns the number of shapes. A shape may have no row.
+// Sets the shape of each row and returns the number of shapes. A shape may have no row. Values with
+// an equal number of separators probably have the same fields.
 std::size_t AssignShapes(std::span<const Entry> entries, Cells values,
                          std::span<std::uint8_t> shape_indexes) {
   std::array<std::uint16_t, 256> frequencies{};
-  for (std::size_t row = 0; row < values.size(); ++row) {
-    shape_indexes[row] = CountSeparators(values[row]);
-    ++frequencies[shape_indexes[row]];
-  }
+  GetEncodeKernels().count_separators(values, shape_indexes.data());
+  for (const std::uint8_t count : shape_indexes) ++frequencies[count];
   const std::size_t min_rows = std::max(kMinColumnRows, values.size() / (4 * kMaxShapes));
   std::array<std::uint8_t, 256> shape_of_count;
   shape_of_count.fill(kRareShape);

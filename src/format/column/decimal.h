@@ -27,12 +27,6 @@ inline std::uint64_t ParseDigits(std::uint64_t text, unsigned digit_count) {
   return value * (std::uint64_t{10000} << 32 | 1) >> 32;
 }
 
-// Like ParseDigits, for 1 to 4 digits.
-inline std::uint32_t ParseFourDigits(std::uint32_t text, unsigned digit_count) {
-  const std::uint32_t value = (text & 0x0F0F0F0F) << (8 * (4 - digit_count));
-  return (value * (10 << 8 | 1) >> 8 & 0x00FF00FF) * (100 << 16 | 1) >> 16;
-}
-
 inline constexpr auto kPowersOfTen = [] {
   std::array<std::uint64_t, 20> powers{1};
   for (std::size_t exponent = 1; exponent < powers.size(); ++exponent) {

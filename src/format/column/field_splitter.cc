@@ -1,13 +1,13 @@
 #include "format/column/field_splitter.h"
 
 #include <algorithm>
-#include <array>
 #include <vector>
 
 #include <absl/strings/ascii.h>
 
 #include "format/byte_coding.h"
 #include "format/column/decimal.h"
+#include "format/column/encode_kernels.h"
 
 namespace rpstore::format {
 namespace {
@@ -39,29 +39,9 @@ bool InterleavesDigits(std::string_view cell) {
 // the cells reveals all the fields that have the same offset and size in every cell.
 class ByteProfile {
  public:
-  explicit ByteProfile(Cells cells) {
-    using Bytes = std::uint8_t __attribute__((vector_size(16)));
-    constexpr std::size_t kVectorCount = kCellPaddingBytes / sizeof(Bytes);
-    Bytes least[kVectorCount];
-    Bytes greatest[kVectorCount] = {};
-    std::memset(least, 0xFF, sizeof(least));
-    std::size_t min_size = cells.front().size();
-    std::size_t max_size = 0;
-    for (const std::string_view cell : cells) {
-      min_size = std::min(min_size, cell.size());
-      max_size = std::max(max_size, cell.size());
-#pragma GCC unroll 4
-      for (std::size_t index = 0; index < kVectorCount; ++index) {
-        const auto bytes = LoadInteger<Bytes>(cell.data() + index * sizeof(Bytes));
-        least[index] = bytes < least[index] ? bytes : least[index];
-        greatest[index] = bytes > greatest[index] ? bytes : greatest[index];
-      }
-    }
-    std::memcpy(least_.data(), least, sizeof(least));
-    std::memcpy(greatest_.data(), greatest, sizeof(greatest));
-    size_ = std::min(min_size, kCellPaddingBytes);
-    ends_all_cells_ = size_ == max_size;
-  }
+  explicit ByteProfile(Cells cells)
+      : bounds_(GetEncodeKernels().find_byte_bounds(cells)),
+        size_(std::min(bounds_.min_size, kCellPaddingBytes)) {}
 
   // Returns how many bytes from `offset` on are the same in all cells.
   std::size_t MeasureConstant(std::size_t offset) const {
@@ -71,10 +51,10 @@ class ByteProfile {
   // Returns the size of the number that every cell has at `offset`, or 0.
   std::size_t MeasureNumber(std::size_t offset) const {
     const std::size_t size = CountWhile(offset, [this](std::size_t index) {
-      return least_[index] >= '0' && greatest_[index] <= '9';
+      return bounds_.least[index] >= '0' && bounds_.greatest[index] <= '9';
     });
     const std::size_t end = offset + size;
-    const bool is_terminated = end == size_ ? ends_all_cells_ : IsConstant(end);
+    const bool is_terminated = end == size_ ? size_ == bounds_.max_size : IsConstant(end);
     return is_terminated && size <= kMaxNumberDigits ? size : 0;
   }
 
@@ -85,7 +65,9 @@ class ByteProfile {
   }
 
  private:
-  bool IsConstant(std::size_t offset) const { return least_[offset] == greatest_[offset]; }
+  bool IsConstant(std::size_t offset) const {
+    return bounds_.least[offset] == bounds_.greatest[offset];
+  }
 
   template <typename Predicate>
   std::size_t CountWhile(std::size_t offset, Predicate predicate) const {
@@ -94,10 +76,8 @@ class ByteProfile {
     return end - offset;
   }
 
-  std::array<std::uint8_t, kCellPaddingBytes> least_{};
-  std::array<std::uint8_t, kCellPaddingBytes> greatest_{};
-  std::size_t size_ = 0;  // The profile is valid below this offset.
-  bool ends_all_cells_ = false;
+  const ByteBounds bounds_;
+  const std::size_t size_;  // The profile is valid below this offset.
 };
 
 // Each Try method either writes fields for a prefix of every cell, removes those prefixes and
@@ -140,20 +120,10 @@ class FieldSplitter {
 
   // Returns whether any bytes remain.
   bool RemoveCommonPrefix(MutableCells cells) {
-    const std::string_view first = cells.front();
-    std::size_t length = GetCommonPrefixLength(first, cells.back());
-    // Each pass compares one word of every cell, and shortens `length` at a difference.
-    for (std::size_t offset = 0; offset < length; offset += 8) {
-      const auto expected = LoadInteger<std::uint64_t>(first.data() + offset);
-      std::uint64_t differences = 0;
-      for (const std::string_view cell : cells) {
-        differences |= LoadInteger<std::uint64_t>(cell.data() + offset) ^ expected;
-        length = std::min(length, cell.size());
-      }
-      if (differences != 0) length = std::min(length, offset + std::countr_zero(differences) / 8);
-    }
-    if (length > 0) {
-      writer_.AddPrefix(first.substr(0, length));
+    std::size_t length = kCellPaddingBytes;
+    while (length == kCellPaddingBytes && GetCommonPrefixLength(cells.front(), cells.back()) > 0) {
+      length = ByteProfile(cells).MeasureConstant(0);
+      writer_.AddPrefix(cells.front().substr(0, length));
       for (std::string_view& cell : cells) cell.remove_prefix(length);
     }
     return std::any_of(cells.begin(), cells.end(), [](auto cell) { return !cell.empty(); });

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "format/column/decimal.h"
+#include "format/column/encode_kernels.h"
 #include "format/column/integer_column.h"
 #include "format/compression.h"
 
@@ -105,38 +106,6 @@ std::string ListAlphabet(std::string_view symbols) {
   return {alphabet.data(), size};
 }
 
-// Appends the codes of `symbols`, a whole number of batches, unless one is missing in `alphabet`.
-template <std::size_t kWidth>
-bool TryPackSymbols(std::string_view symbols, std::string_view alphabet, std::string& output) {
-  // The code of a missing symbol sets the top bit of its batch, wherever it is shifted to.
-  std::array<std::uint64_t, 256> codes;
-  codes.fill(~std::uint64_t{0});
-  for (std::size_t code = 0; code < alphabet.size(); ++code) {
-    codes[static_cast<std::uint8_t>(alphabet[code])] = code;
-  }
-  const std::size_t start = output.size();
-  const std::size_t end = start + symbols.size() / kPackedBatchSize * kWidth;
-  output.resize(end + sizeof(std::uint64_t));
-  std::uint64_t all_bits = 0;
-  for (char* position = &output[start]; !symbols.empty(); symbols.remove_prefix(kPackedBatchSize)) {
-    std::uint64_t packed = 0;
-#pragma GCC unroll 8
-    for (std::size_t index = 0; index < kPackedBatchSize; ++index) {
-      packed |= codes[static_cast<std::uint8_t>(symbols[index])] << (index * kWidth);
-    }
-    std::memcpy(position, &packed, sizeof(packed));
-    position += kWidth;
-    all_bits |= packed;
-  }
-  const bool is_complete = all_bits >> 63 == 0;
-  output.resize(is_complete ? end : start);
-  return is_complete;
-}
-
-constexpr std::array kSymbolPackers = {TryPackSymbols<0>, TryPackSymbols<1>, TryPackSymbols<2>,
-                                       TryPackSymbols<3>, TryPackSymbols<4>, TryPackSymbols<5>,
-                                       TryPackSymbols<6>};
-
 // Returns `cells`, which have equal sizes, as one string of a whole number of batches.
 std::string ConcatenateCells(Cells cells) {
   constexpr std::size_t kChunkBytes = 32;
@@ -204,20 +173,10 @@ bool FieldWriter::TryWriteNumber(Cells cells) {
 void FieldWriter::WriteFixedWidthNumber(Cells cells) {
   const std::size_t digit_count = cells.front().size();
   integers_.resize(cells.size());
-  const auto parse_cells = [&](auto parse) {
-    std::transform(cells.begin(), cells.end(), integers_.begin(),
-                   [parse](std::string_view cell) { return parse(cell.data()); });
-  };
-  if (digit_count <= 4) {
-    parse_cells([digit_count](const char* text) {
-      return ParseFourDigits(LoadInteger<std::uint32_t>(text), digit_count);
-    });
-  } else if (digit_count <= 8) {
-    parse_cells([digit_count](const char* text) {
-      return ParseDigits(LoadInteger<std::uint64_t>(text), digit_count);
-    });
+  if (digit_count <= 8) {
+    GetEncodeKernels().parse_numbers(cells, digit_count, integers_.data());
   } else {
-    parse_cells([digit_count](const char* text) { return ParseNumber({text, digit_count}); });
+    std::ranges::transform(cells, integers_.begin(), ParseNumber);
   }
   WriteNumbers(digit_count, digit_count);
 }
@@ -242,11 +201,14 @@ bool FieldWriter::TryWriteSymbols(Cells cells) {
        {std::min(kAlphabetSampleSize, symbols.size() / 4), symbols.size()}) {
     const std::string alphabet = ListAlphabet({symbols.data(), sample_size});
     if (alphabet.size() > kMaxAlphabetSize) break;
-    if (!kSymbolPackers[std::bit_width(alphabet.size() - 1)](symbols, alphabet, packed)) continue;
+    const unsigned width = std::bit_width(alphabet.size() - 1);
+    const std::size_t packed_bytes = symbols.size() / kPackedBatchSize * width;
+    packed.resize(packed_bytes + sizeof(std::uint64_t));
+    if (!GetEncodeKernels().pack_symbols(symbols, alphabet, width, packed.data())) continue;
     StartField(FieldKind::kSymbols);
     AppendVarint(columns_, length);
     AppendVarint(columns_, alphabet.size());
-    columns_.append(packed);
+    columns_.append(packed, 0, packed_bytes);
     strings_.append(alphabet);
     return true;
   }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "format/column/decode_kernels.h"
+#include "format/column/encode_kernels.h"
 
 namespace rpstore::format {
 namespace {
@@ -115,12 +116,7 @@ inline ColumnHeader ReadColumnHeader(ByteReader& reader) {
 }  // namespace
 
 void AppendIntegers(std::span<std::uint64_t> values, std::string& output) {
-  std::uint64_t minimum = values.front();
-  std::uint64_t maximum = values.front();
-  for (const std::uint64_t value : values) {
-    minimum = std::min(minimum, value);
-    maximum = std::max(maximum, value);
-  }
+  const auto [minimum, maximum] = GetEncodeKernels().find_integer_bounds(values);
   const std::uint64_t range = maximum - minimum;
   AppendVarint(output, minimum);
   AppendVarint(output, range);
