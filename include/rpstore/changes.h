@@ -55,9 +55,10 @@ struct ChangeBatch {
 struct ChangeEnd {
   // Ok if the window is complete, or if the consumer stopped it.
   Status status;
-  // Starts the next window if this one is complete, and otherwise resumes this one. It includes
-  // every batch that the consumer has received.
+  // Follows every batch that the consumer has received.
   std::string cursor;
+  // The window has ended, and `cursor` starts the next one. Otherwise it resumes this one.
+  bool is_complete = false;
   // The call only continued an earlier call's window, so it may lack writes made since that began.
   bool was_resumed = false;
   ScanStats stats;  // Without the rereads of `erased` and `lost`.

@@ -146,7 +146,8 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
     if (request.abandoned_attempt() != 0) {
       return reply(state_machine->leader()->AbandonHandoff(request.abandoned_attempt()));
     }
-    state_machine->leader()->ReceiveHandoffCommand(request.command(), incoming.attachment, reply);
+    state_machine->leader()->ReceiveHandoffCommand(request.command(), incoming.attachment,
+                                                   /*is_repair=*/request.repair_id() != 0, reply);
   }
 
   // No group serves a committed range until the target's leader has the decision, and only the link

@@ -22,9 +22,9 @@ ReadGate::~ReadGate() {
 }
 
 void ReadGate::PinIntervals(std::vector<KeyRange> intervals, const BarrierOptions& options,
-                            Done done) {
+                            Done done, bool counts_as_load) {
   const std::uint64_t read_id = ++last_read_id_;
-  reads_[read_id] = {intervals, options.timeout, std::move(done)};
+  reads_[read_id] = {intervals, options.timeout, std::move(done), counts_as_load};
   replica_.StartReadBarrier(
       std::move(intervals), options,
       guard_.Wrap([this, read_id](const Status& status) { OnBarrierEnded(read_id, status); }));
@@ -64,10 +64,12 @@ void ReadGate::CompleteRead(std::uint64_t read_id) {
   std::vector<PinnedInterval> pinned;
   for (const KeyRange& interval : read.intervals) {
     for (KeyRegion& owned : state_.buckets.ListOwnedRegions(interval)) {
-      read_rate_.AddEvent(now);
-      OwnedBucket& bucket = *state_.buckets.FindBucketAt(owned.range.low);
-      bucket.read_rate.AddEvent(now);
-      state_.buckets.MarkActive(bucket);
+      if (read.counts_as_load) {
+        read_rate_.AddEvent(now);
+        OwnedBucket& bucket = *state_.buckets.FindBucketAt(owned.range.low);
+        bucket.read_rate.AddEvent(now);
+        state_.buckets.MarkActive(bucket);
+      }
       std::shared_ptr<RangeSnapshot> snapshot = PinRegion(state_, owned);
       pinned.push_back({std::move(owned.range), std::move(snapshot), owned.slots});
     }

@@ -21,7 +21,8 @@ class ReadGate {
   // Completes the pending reads with kUnavailable.
   ~ReadGate();
 
-  void PinIntervals(std::vector<KeyRange> intervals, const BarrierOptions& options, Done done);
+  void PinIntervals(std::vector<KeyRange> intervals, const BarrierOptions& options, Done done,
+                    bool counts_as_load = true);
   void OnHandoffDecided();
   double GetReadsPerSecond() const { return read_rate_.GetRatePerSecond(host_.runtime.Now()); }
 
@@ -30,6 +31,7 @@ class ReadGate {
     std::vector<KeyRange> intervals;
     Duration timeout{};
     Done done;
+    bool counts_as_load = true;
     std::unique_ptr<Timer> decision_timer;  // Set while the read waits for a decision.
   };
 

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "bucket/state/change_history.h"
 #include "bucket/state/stored_regions.h"
 
 namespace rpstore::bucket {
@@ -27,6 +28,7 @@ StateHasher::StateHasher(Runtime& runtime, const GroupState& state)
     hash_ = ComputeRegionChecksum(bucket.descriptor.GetRegion(),
                                   hash_ + ToInteger(bucket.descriptor.epoch));
   }
+  hash_ = HashChangeHistory(state, hash_);
   for (const KeyRegion& region : state.buckets.ListOwnedRegions(KeyRange::All())) {
     unread_.push_back({region.range, PinRegion(state, region)});
   }

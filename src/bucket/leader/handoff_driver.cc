@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/error.h"
 #include "base/planted_bug.h"
+#include "bucket/state/change_history.h"
 #include "bucket/state/snapshot_chunk.h"
 #include "bucket/state/state_codec.h"
 #include "bucket/state/stored_regions.h"
@@ -26,6 +27,7 @@ constexpr std::size_t kSmallChunkBytes = kChunkBytes / 4;
 constexpr std::size_t kMaxFrozenDeltaBytes = std::size_t{16} << 10;
 constexpr std::size_t kMaxCatchUpChunks = 128;
 constexpr std::size_t kMaxDeltaBytes = std::size_t{64} << 20;
+constexpr std::size_t kMaxRemovalBytes = std::size_t{256} << 10;
 constexpr Duration kCallTimeout = milliseconds(3000);
 // Bounds the time for which an unresponsive target holds writes, beyond two usual round trips.
 constexpr Duration kFreezeTimeout = milliseconds(500);
@@ -151,6 +153,8 @@ void HandoffDriver::SendFrozenState() {
   wire::HandoffChunk chunk;
   EncodeBuckets(handoff.buckets, *chunk.mutable_preparation()->mutable_buckets());
   chunk.mutable_preparation()->set_deduplication(ExportDeduplication());
+  EncodeRemovals(ListRemovals(context_.state, region_.range, /*min_time=*/0, kMaxRemovalBytes),
+                 *chunk.mutable_preparation()->mutable_removals());
   if (delta_bytes_ != 0) context_.host.runtime.HitProbe("handoff.delta_sent");
   SendChunk(std::move(chunk), TakeDeltaChunk(), &HandoffDriver::Commit);
   context_.host.runtime.HitProbe("handoff.preparation_sent");
@@ -203,6 +207,7 @@ void HandoffDriver::DeliverDecision() {
   wire::HandoffDecision& decision = *command.mutable_decision();
   FillId(*decision.mutable_id());
   decision.set_committed(committed);
+  decision.set_commit_time(GetHandoff().commit_time);
   *decision.mutable_retention() = EncodeRetention(GetHandoff().retention);
   CallTarget(std::move(command), {}, kCallTimeout, [this](const Status& status) {
     if (status.code() == StatusCode::kNotFound) return WithholdCopy();

@@ -50,6 +50,7 @@ Leader::Leader(HostContext& host, Replica& replica, const GroupState& state)
   version_logger_.LogVersion();
   splitter_.Tick();
   retention_cutoff_.ScheduleSettingProposal();
+  if (state.NeedsConfirmation()) clock_logger_.SampleMemberClocks();
 }
 
 void Leader::HandOff(const KeyRegion& region, const GroupRoute& target, Callback<Status> done) {
@@ -110,11 +111,12 @@ Status Leader::AbandonHandoff(AttemptNumber attempt) {
 }
 
 void Leader::ReceiveHandoffCommand(const wire::BucketCommand& command, const Slice& payload,
-                                   Callback<Status> done) {
+                                   bool is_repair, Callback<Status> done) {
   if (!command.has_chunk() && !command.has_decision() && !command.has_adopt() &&
       !command.has_release()) {
     return done({StatusCode::kInvalidArgument, "the command is not allowed in a handoff request"});
   }
+  if (is_repair) return ProposeRecoveryStep(command, std::move(done));
   if (const ClusterVersion version{command.chunk().cluster_version()};
       version > context_.state.cluster_version && !version_logger_.IsSupportedByMembers(version)) {
     return done({StatusCode::kUnavailable, "a member of the target runs an earlier release"});
@@ -133,6 +135,11 @@ void Leader::ReceiveHandoffCommand(const wire::BucketCommand& command, const Sli
   if (command.has_decision()) return runtime.HitProbe("handoff.decision_proposed");
   runtime.HitProbe(command.chunk().has_preparation() ? "handoff.prepare_proposed"
                                                      : "handoff.chunk_proposed");
+}
+
+void Leader::ProposeRecoveryStep(wire::BucketCommand command, Callback<Status> done) {
+  command.set_recovery_time(clock_logger_.ComputeRecoveryTime(command.recovery_time()));
+  proposer().Propose(command, std::move(done));
 }
 
 void Leader::OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation) {
@@ -180,6 +187,7 @@ void Leader::OnBucketsChanged(const BucketEvent& event) {
 void Leader::Tick() {
   context_.is_follower_disk_full = IsFollowerDiskFull(context_);
   version_logger_.LogVersion();
+  if (context_.state.NeedsConfirmation()) clock_logger_.SampleMemberClocks();
   key_sampler_.Tick();
   splitter_.Tick();
   floor_.Tick();

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "bucket/leader/clock_logger.h"
 #include "bucket/leader/handoff_driver.h"
 #include "bucket/leader/key_sampler.h"
 #include "bucket/leader/retention_cutoff.h"
@@ -22,15 +23,19 @@ class Leader {
   Proposer& proposer() { return context_.proposer; }
   WriteQueue& writes() { return writes_; }
   RetentionCutoff& retention_cutoff() { return retention_cutoff_; }
+  ClockLogger& clock_logger() { return clock_logger_; }
   const KeySampler& key_sampler() const { return key_sampler_; }
   // See BucketGroup::RegisterRepair.
   std::uint64_t repair_id() const { return repair_id_; }
   void set_repair_id(std::uint64_t repair_id) { repair_id_ = repair_id; }
 
   void HandOff(const KeyRegion& region, const GroupRoute& target, Callback<Status> done);
-  // Logs a chunk or a decision from the source of a handoff, or a repair.
+  // Logs a chunk or a decision from the source of a handoff, or a change of a repair.
   void ReceiveHandoffCommand(const wire::BucketCommand& command, const Slice& payload,
-                             Callback<Status> done);
+                             bool is_repair, Callback<Status> done);
+  // Logs a step of a forced recovery or a repair. `command.recovery_time` is the highest clock of
+  // the surveyed groups.
+  void ProposeRecoveryStep(wire::BucketCommand command, Callback<Status> done);
   // See HandoffDriver::MarkTargetLost.
   Status AbandonHandoff(AttemptNumber attempt);
 
@@ -52,6 +57,7 @@ class Leader {
   Splitter splitter_{context_};
   RetentionCutoff retention_cutoff_{context_};
   VersionLogger version_logger_{context_};
+  ClockLogger clock_logger_{context_};
   KeySampler key_sampler_{context_.host.runtime};
   std::map<AttemptNumber, HandoffDriver> drivers_;
   AttemptNumber last_proposed_attempt_;

@@ -11,6 +11,7 @@
 #include <boost/iterator/transform_iterator.hpp>
 #include <boost/range/iterator_range.hpp>
 
+#include "bucket/state/removal_list.h"
 #include "bucket/state/writer_filter.h"
 #include "routing/descriptor.h"
 #include "runtime/rate_meter.h"
@@ -24,6 +25,7 @@ struct OwnedBucket {
   BucketDescriptor descriptor;
   AttemptNumber attempt = 0;                 // The undecided handoff that includes this bucket.
   SlotMask frozen_slots = SlotMask::None();  // Those that a frozen handoff moves.
+  RemovalList removals;
 
   // The remaining fields are local to one replica, and never affect the result of an entry.
   WriterFilter writers;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "bucket/state/change_history.h"
 #include "bucket/state/ownership_changes.h"
 #include "bucket/state/recovery_commands.h"
 #include "bucket/state/repair_commands.h"
@@ -70,6 +71,7 @@ Status ApplyMerge(ApplyContext& context, const std::string& key) {
   state.buckets.RemoveBuckets(left.descriptor.range);
   right->descriptor.range.low = left.descriptor.range.low;
   right->descriptor.epoch = std::max(left.descriptor.epoch, right->descriptor.epoch) + 1;
+  right->removals.AddRemovals(left.removals, left.descriptor.range);
   right->writers.Merge(left.writers);
   right->write_rate.Merge(left.write_rate);
   right->read_rate.Merge(left.read_rate);
@@ -100,10 +102,8 @@ Status ApplyRetire(ApplyContext& context) {
   return Status::Ok();
 }
 
-}  // namespace
-
-Status ApplyCommand(ApplyContext& context, const wire::BucketCommand& command,
-                    const Slice& payload) {
+Status DispatchCommand(ApplyContext& context, const wire::BucketCommand& command,
+                       const Slice& payload) {
   switch (command.command_case()) {
     case wire::BucketCommand::kCreateFirstBucket:
       return ApplyCreateFirstBucket(context);
@@ -153,11 +153,23 @@ Status ApplyCommand(ApplyContext& context, const wire::BucketCommand& command,
     case wire::BucketCommand::kClusterVersion:
       ApplyClusterVersion(context, ClusterVersion{command.cluster_version()});
       break;
+    case wire::BucketCommand::kCommitTime:
+      RaiseClock(context, command.commit_time());
+      break;
     case wire::BucketCommand::kHashId:  // These change no state.
     case wire::BucketCommand::kRepairId:
     case wire::BucketCommand::COMMAND_NOT_SET:
       break;
   }
+  return Status::Ok();
+}
+
+}  // namespace
+
+Status ApplyCommand(ApplyContext& context, const wire::BucketCommand& command,
+                    const Slice& payload) {
+  RP_RETURN_IF_ERROR(DispatchCommand(context, command, payload));
+  if (command.recovery_time() != 0) RecordLoss(context, command.recovery_time());
   return Status::Ok();
 }
 

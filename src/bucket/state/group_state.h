@@ -29,7 +29,8 @@ struct OutgoingHandoff {
   Phase phase = Phase::kStreaming;
   // Set by Freeze: the buckets as the target will own them.
   std::vector<BucketDescriptor> buckets;
-  RetentionState retention;  // Set by Commit.
+  RetentionState retention;    // Set by Commit.
+  CommitTime commit_time = 0;  // Set by Commit.
 
   bool IsDecided() const { return phase >= Phase::kCommitted; }
 };
@@ -41,6 +42,7 @@ struct IncomingHandoff {
   std::uint64_t chunk_count = 0;
   std::uint64_t checksum = 0;
   std::vector<BucketDescriptor> buckets;  // Set by the last chunk.
+  std::vector<Removal> removals;          // Set by the last chunk.
   WriterFilter writers;
 
   bool IsPrepared() const { return !buckets.empty(); }
@@ -76,6 +78,7 @@ struct GroupState {
   RetentionState retention;
   // Entries may use the formats of this version. See leader/version_logger.h.
   ClusterVersion cluster_version = ClusterVersion::kRelease06;
+  CommitTime commit_time = 0;  // The group's clock. See change_history.h.
   bool has_owned_keys = false;
   bool retired = false;
   // From a forced recovery until `lost_below` is set for every source. No offer is accepted.

@@ -47,6 +47,8 @@ void CutBucket(GroupState& state, const std::string& key) {
   left.descriptor.range.high = key;
   left.descriptor.range.high.shrink_to_fit();  // The previous bound may be the 1 KiB end key.
   right->descriptor.range.low = key;
+  left.removals.ClipTo(left.descriptor.range);
+  right->removals.ClipTo(right->descriptor.range);
   state.buckets.AddBucket(std::move(left));
 }
 

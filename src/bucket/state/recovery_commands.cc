@@ -129,6 +129,7 @@ Result<wire::ClaimsReply> ListClaims(const GroupState& state, const wire::Claims
                   [&](const KeyRegion& region) { moving.Add(region.range, region.slots); });
   wire::ClaimsReply reply;
   reply.set_last_attempt(state.last_attempt);
+  reply.set_commit_time(state.commit_time);
   for (const auto& [id, handoff] : state.incoming) {
     moving.Add(handoff.region.range, handoff.region.slots);
     if (id.first == GroupId{request.requester()}) reply.add_open_attempts(id.second);

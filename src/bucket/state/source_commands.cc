@@ -109,6 +109,7 @@ Status ApplyCommit(ApplyContext& context, AttemptNumber attempt) {
   }
   SetHandoffPhase(state, attempt, Phase::kCommitted);
   handoff->retention = state.retention;
+  handoff->commit_time = state.commit_time;
   ++state.counters.handoffs;
   if (state.recent_handoffs.size() == kMaxRecentHandoffs) state.recent_handoffs.pop_front();
   state.recent_handoffs.push_back(handoff->region);

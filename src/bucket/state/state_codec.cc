@@ -1,6 +1,7 @@
 #include "bucket/state/state_codec.h"
 
 #include "base/error.h"
+#include "bucket/state/change_history.h"
 #include "bucket/state/source_commands.h"
 #include "routing/wire_conversion.h"
 
@@ -21,6 +22,7 @@ void EncodeHandoffs(const GroupState& state, wire::BucketCheckpoint& checkpoint)
     ToWire(handoff.target, *message.mutable_begin()->mutable_target());
     message.set_phase(ToInteger(handoff.phase));
     *message.mutable_retention() = EncodeRetention(handoff.retention);
+    message.set_commit_time(handoff.commit_time);
     EncodeBuckets(handoff.buckets, *message.mutable_buckets());
   }
   for (const auto& [id, handoff] : state.incoming) {
@@ -30,6 +32,7 @@ void EncodeHandoffs(const GroupState& state, wire::BucketCheckpoint& checkpoint)
     ToWire(handoff.region, *message.mutable_range());
     message.set_chunk_count(handoff.chunk_count);
     message.set_checksum(handoff.checksum);
+    EncodeRemovals(handoff.removals, *message.mutable_removals());
     EncodeBuckets(handoff.buckets, *message.mutable_buckets());
   }
   for (const auto& [group, history] : state.sources) {
@@ -51,13 +54,14 @@ void DecodeHandoffs(const wire::BucketCheckpoint& checkpoint, GroupState& state)
         .buckets = DecodeBuckets(message.buckets()),
         .retention = message.has_retention()
                          ? DecodeRetention(message.retention())
-                         : RetentionState{.cutoff_us = checkpoint.retention_cutoff_us()}};
+                         : RetentionState{.cutoff_us = checkpoint.retention_cutoff_us()},
+        .commit_time = message.commit_time()};
     SetHandoffPhase(state, begin.attempt(), static_cast<OutgoingHandoff::Phase>(message.phase()));
   }
   for (const auto& message : checkpoint.incoming()) {
     state.incoming[{GroupId{message.id().source()}, message.id().attempt()}] = {
         ParseRegion(message.range()), message.chunk_count(), message.checksum(),
-        DecodeBuckets(message.buckets())};
+        DecodeBuckets(message.buckets()), DecodeRemovals(message.removals())};
   }
   for (const auto& message : checkpoint.sources()) {
     state.sources[GroupId{message.group()}] = {
@@ -102,7 +106,9 @@ wire::BucketCheckpoint EncodeState(const GroupState& state) {
   checkpoint.set_cluster_version(ToInteger(state.cluster_version));
   for (const OwnedBucket& bucket : state.buckets.GetAll()) {
     ToWire(bucket.descriptor, *checkpoint.add_buckets());
+    EncodeRemovals(bucket.removals.removals(), *checkpoint.mutable_removals());
   }
+  checkpoint.set_commit_time(state.commit_time);
   EncodeBuckets(state.withheld.buckets(), *checkpoint.mutable_withheld());
   checkpoint.set_recovering(state.recovering);
   checkpoint.set_recovery_count(state.recovery_count);
@@ -140,6 +146,8 @@ Result<std::string> DecodeState(const std::string& manifest, GroupState& state) 
   for (const wire::Bucket& message : checkpoint.buckets()) {
     state.buckets.AddBucket({FromWire(message)});
   }
+  AddRemovals(state, DecodeRemovals(checkpoint.removals()));
+  state.commit_time = checkpoint.commit_time();
   for (const wire::Bucket& message : checkpoint.withheld()) {
     state.withheld.AddBucket(FromWire(message));
   }

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "base/planted_bug.h"
 #include "bucket/state/block_mutation.h"
+#include "bucket/state/change_history.h"
 #include "bucket/state/ownership_changes.h"
 #include "bucket/state/retention_commands.h"
 #include "bucket/state/snapshot_chunk.h"
@@ -130,6 +131,7 @@ Status Prepare(ApplyContext& context, IncomingHandoff& handoff,
   }
   RP_RETURN_IF_ERROR(MergeDeduplication(context.state, handoff, preparation.deduplication()));
   handoff.buckets = std::move(buckets);
+  handoff.removals = DecodeRemovals(preparation.removals());
   context.runtime.HitProbe("handoff.prepare_applied");
   return Status::Ok();
 }
@@ -185,7 +187,9 @@ Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decisio
   if (decision.committed()) {
     ApplyRetention(context, {.cutoff_us = decision.group_cutoff_us()});
     EraseExpiredAtSource(state, handoff.region, DecodeRetention(decision.retention()));
+    RaiseClock(context, decision.commit_time());
     AddReceivedBuckets(context, handoff.buckets, handoff.writers);
+    if (!IsBugPlanted("handoff_drops_removals")) AddRemovals(state, handoff.removals);
     context.event->source = GroupId{id.source()};
     context.runtime.HitProbe("handoff.activate_applied");
   } else {

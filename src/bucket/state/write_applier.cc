@@ -5,6 +5,7 @@
 #include "base/planted_bug.h"
 #include "base/prefetch.h"
 #include "bucket/state/block_mutation.h"
+#include "bucket/state/change_history.h"
 #include "bucket/state/stored_regions.h"
 #include "routing/coverage_set.h"
 #include "rpstore/key_codec.h"
@@ -104,6 +105,7 @@ std::optional<MutationOutcome> WriteApplier::ApplyMutation(const RequestStamp& s
       state_.counters.ingested_bytes += mutation.key.size() + mutation.value.size();
     } else {
       state_.store->Erase(mutation.key);
+      RecordErasure(state_, *bucket, KeyRange::ForKey(mutation.key));
     }
     observer_.OnRecordsChanged(*bucket, mutation);
   }
@@ -176,6 +178,7 @@ void WriteApplier::EraseRegion(const KeyRegion& region, std::uint64_t client_id)
   for (OwnedBucket& bucket : state_.buckets.GetOverlapping(region.range)) {
     bucket.writers.AddClient(client_id);
     const KeyRange clipped = region.range.Intersect(bucket.descriptor.range);
+    RecordErasure(state_, bucket, clipped);
     observer_.OnRecordsChanged(bucket, {wire::Mutation::ERASE_RANGE, 0, clipped.low, clipped.high,
                                         /*is_key_absent=*/false, region.slots});
   }

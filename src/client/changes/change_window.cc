@@ -230,6 +230,7 @@ class ChangeWindow final : public Operation {
 
   void EndWindow(Status status) {
     end_.status = std::move(status);
+    end_.is_complete = end_.status.ok() && position_ >= range_.high;
     Finish(done_, std::move(end_));
   }
 

@@ -1,0 +1,108 @@
+#include "bucket/leader/clock_logger.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+
+namespace rpstore::bucket {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Bounds the entries that any number of windows cause, and adds to their latency.
+constexpr Duration kMinProposalInterval = milliseconds(20);
+constexpr Duration kSampleInterval = milliseconds(1000);
+constexpr Duration kSampleTimeout = milliseconds(500);
+constexpr Duration kMaxSampleAge = 5 * kSampleInterval;
+constexpr std::size_t kMaxCalls = 4096;
+
+CommitTime ToCommitTime(std::uint64_t time_us) { return std::min(time_us / 1000, kMaxCommitTime); }
+
+}  // namespace
+
+ClockLogger::~ClockLogger() { CompleteCalls(MakeError(MakeNotLeaderStatus(context_.state.group))); }
+
+void ClockLogger::AdvanceClock(Callback<Result<CommitTime>> done) {
+  if (context_.state.cluster_version < ClusterVersion::kRelease07 || calls_.size() >= kMaxCalls) {
+    return context_.host.DeferCallback(
+        std::move(done), MakeError(StatusCode::kUnavailable,
+                                   "the group has not logged the upgrade, or has too many calls"));
+  }
+  calls_.push_back(std::move(done));
+  SampleMemberClocks();
+  ProposeIfDue();
+}
+
+void ClockLogger::SampleMemberClocks() {
+  HostContext& host = context_.host;
+  if (host.runtime.Now() < next_sample_time_) return;
+  next_sample_time_ = host.runtime.Now() + kSampleInterval;
+  const std::vector<Peer> members = context_.replica.GetRoute().members;
+  std::erase_if(samples_, [&](const auto& entry) {
+    return std::ranges::find(members, entry.first, &Peer::id) == members.end();
+  });
+  for (const Peer& member : members) {
+    if (member.id == host.membership.self().peer.id) continue;
+    ++pending_sample_count_;
+    auto record_sample = [this, id = member.id](const Result<Incoming>& reply) {
+      --pending_sample_count_;
+      if (wire::ClockReading reading; reply && reply->ParseBody(reading)) {
+        samples_[id] = {ToCommitTime(reading.time_us()), context_.host.runtime.Now()};
+      }
+      ProposeIfDue();
+    };
+    host.transport.Call(member, MessageType::kReadClock, wire::ClockReading(), {}, kSampleTimeout,
+                        guard_.Wrap(std::move(record_sample)));
+  }
+}
+
+CommitTime ClockLogger::ComputeRecoveryTime(CommitTime surveyed_time) const {
+  const GroupState& state = context_.state;
+  // Compatibility with 0.6.0: it would ignore the time, and its replicas would diverge.
+  if (surveyed_time == 0 && state.cluster_version < ClusterVersion::kRelease07 &&
+      !context_.host.membership.version_gate().IsFinalized()) {
+    return 0;
+  }
+  return std::max({surveyed_time, state.commit_time, ListWallTimes(Duration::max()).back()}) + 1;
+}
+
+std::vector<CommitTime> ClockLogger::ListWallTimes(Duration max_sample_age) const {
+  std::vector<CommitTime> times = {ToCommitTime(context_.host.GetWallTimeUs())};
+  for (const auto& [id, sample] : samples_) {
+    const Duration age = context_.host.runtime.Now() - sample.arrival_time;
+    if (age <= max_sample_age) times.push_back(sample.wall_time + age / milliseconds(1));
+  }
+  std::ranges::sort(times);
+  return times;
+}
+
+void ClockLogger::ProposeIfDue() {
+  if (calls_.empty() || is_proposing_) return;
+  Runtime& runtime = context_.host.runtime;
+  if (runtime.Now() < next_proposal_time_) {
+    timer_ = runtime.Schedule(next_proposal_time_ - runtime.Now(), [this] { ProposeIfDue(); });
+    return;
+  }
+  const std::vector<CommitTime> times = ListWallTimes(kMaxSampleAge);
+  if (times.size() == 1) {
+    if (pending_sample_count_ > 0) return;
+    return CompleteCalls(MakeError(StatusCode::kUnavailable, "no member has stated its clock"));
+  }
+  is_proposing_ = true;
+  next_proposal_time_ = runtime.Now() + kMinProposalInterval;
+  wire::BucketCommand command;
+  // Even while it is ahead of the wall clocks, each window must be able to pass the last one.
+  command.set_commit_time(std::max(times[(times.size() - 1) / 2], context_.state.commit_time + 1));
+  context_.proposer.Propose(command, guard_.Wrap([this](const Status& status) {
+    is_proposing_ = false;
+    status.ok() ? CompleteCalls(context_.state.commit_time) : CompleteCalls(MakeError(status));
+  }));
+  runtime.HitProbe("changes.clock_proposed");
+}
+
+void ClockLogger::CompleteCalls(const Result<CommitTime>& result) {
+  for (auto& done : std::exchange(calls_, {})) context_.host.DeferCallback(std::move(done), result);
+}
+
+}  // namespace rpstore::bucket

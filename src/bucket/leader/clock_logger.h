@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "bucket/leader/leader_context.h"
+
+namespace rpstore::bucket {
+
+// Advances the group's logged clock when a change window asks for that, and at no other time. The
+// clock follows the median of the members' wall clocks, or the earlier of two. No value is unsafe:
+// a wrong one only makes windows repeat records. See journal/change-windows.md.
+class ClockLogger {
+ public:
+  explicit ClockLogger(LeaderContext& context) : context_(context) {}
+  // Completes the pending calls with kNotLeader.
+  ~ClockLogger();
+
+  // `done` is deferred, and receives the clock once an entry has raised it. Calls share an entry.
+  void AdvanceClock(Callback<Result<CommitTime>> done);
+  // Asks the other members for their wall clocks, unless it has done so within about a second.
+  void SampleMemberClocks();
+  // Returns the `recovery_time` of a command: above `surveyed_time`, the group's clock and every
+  // sampled wall clock. It is 0 if no window can have been served yet.
+  CommitTime ComputeRecoveryTime(CommitTime surveyed_time) const;
+
+ private:
+  struct Sample {
+    CommitTime wall_time = 0;
+    TimePoint arrival_time;
+  };
+
+  // Ascending. Includes this node's.
+  std::vector<CommitTime> ListWallTimes(Duration max_sample_age) const;
+  void ProposeIfDue();
+  void CompleteCalls(const Result<CommitTime>& result);
+
+  LeaderContext& context_;
+  std::vector<Callback<Result<CommitTime>>> calls_;
+  std::map<NodeId, Sample> samples_;
+  std::size_t pending_sample_count_ = 0;
+  TimePoint next_sample_time_ = TimePoint::min();
+  TimePoint next_proposal_time_ = TimePoint::min();
+  bool is_proposing_ = false;
+  std::unique_ptr<Timer> timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore::bucket

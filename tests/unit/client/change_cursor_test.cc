@@ -1,0 +1,49 @@
+#include "client/changes/change_cursor.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "client/changes/shard_filter.h"
+
+namespace rpstore::client {
+namespace {
+
+TEST(ChangeCursorTest, SurvivesEncodingAndDetectsEveryChangedCharacter) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 200; ++round) {
+    ChangeCursor cursor{ClusterId{random()}, random(), random() >> (random() % 64)};
+    if (round % 2 == 0) {
+      cursor.resume_key = std::string(random() % 40, static_cast<char>(random()));
+      cursor.lowest_clock = random() & kMaxCommitTime;
+    }
+    const std::string text = EncodeCursor(cursor);
+    ASSERT_EQ(DecodeCursor(text), cursor);
+    for (std::size_t index = 0; index < text.size(); ++index) {
+      std::string damaged = text;
+      damaged[index] = damaged[index] == 'A' ? 'B' : 'A';
+      ASSERT_FALSE(DecodeCursor(damaged)) << damaged;
+      ASSERT_FALSE(DecodeCursor(text.substr(0, index)));
+    }
+  }
+}
+
+// Saved cursors depend on these values.
+TEST(ChangeCursorTest, ShardsOfKeysAreFixed) {
+  const auto find_shard = [](std::string_view key) {
+    std::vector<std::uint32_t> numbers;
+    for (std::uint32_t number = 1; number <= 16; ++number) {
+      if (IsKeyInShard(key, {number, 16})) numbers.push_back(number);
+    }
+    return numbers;
+  };
+  EXPECT_EQ(find_shard("R17/a"), std::vector<std::uint32_t>{11});
+  EXPECT_EQ(find_shard("R17/b/c"), find_shard("R17/a"));
+  EXPECT_EQ(find_shard("no route"), std::vector<std::uint32_t>{12});
+  EXPECT_EQ(FindForeignRouteEnd("R17/a", {11, 16}), std::nullopt);
+  EXPECT_EQ(FindForeignRouteEnd("R17/a", {12, 16}), "R170");
+  EXPECT_EQ(FindForeignRouteEnd("no route", {13, 16}), std::nullopt);
+}
+
+}  // namespace
+}  // namespace rpstore::client
