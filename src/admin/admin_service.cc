@@ -29,7 +29,7 @@ struct CommandDefinition {
   bool allowed_before_init = false;
 };
 
-constexpr std::array<CommandDefinition, 14> kCommands = {{
+constexpr std::array<CommandDefinition, 15> kCommands = {{
     {.name = "status", .run = admin::RunStatus, .read_only = true, .allowed_before_init = true},
     {.name = "buckets", .run = admin::RunBuckets, .read_only = true},
     {.name = "config-get", .run = admin::RunConfigGet, .read_only = true},
@@ -38,6 +38,7 @@ constexpr std::array<CommandDefinition, 14> kCommands = {{
     {.name = "copies-list", .run = admin::RunCopiesList, .read_only = true},
     {.name = "copies-delete", .run = admin::RunCopiesDelete},
     {.name = "verify", .run = admin::RunVerify},
+    {.name = "compact", .run = admin::RunCompact},
     {.name = "repair", .run = admin::RunRepair},
     {.name = "node-confirm-disks", .run = admin::RunNodeConfirmDisks},
     {.name = "node-drain", .run = admin::RunNodeDrain},

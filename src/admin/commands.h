@@ -15,6 +15,7 @@ void RunBuckets(const InvocationPointer& invocation);
 void RunCopiesList(const InvocationPointer& invocation);
 void RunCopiesDelete(const InvocationPointer& invocation);
 void RunVerify(const InvocationPointer& invocation);
+void RunCompact(const InvocationPointer& invocation);
 void RunRepair(const InvocationPointer& invocation);
 void RunNodeConfirmDisks(const InvocationPointer& invocation);
 void RunNodeDrain(const InvocationPointer& invocation);

@@ -145,6 +145,7 @@ class BucketGroup {
   virtual void PinIntervals(std::vector<KeyRange> intervals, const BarrierOptions& options,
                             Callback<Result<std::vector<PinnedInterval>>> done) = 0;
   virtual void ScrubRange(const KeyRange& range) = 0;
+  virtual std::shared_ptr<RangePurge> StartPurge(const KeyRange& range) = 0;  // See RecordStore.
 
   // The remaining non-const methods are for the leader. `done` runs when the change is applied.
 

@@ -92,6 +92,9 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   void PinIntervals(std::vector<KeyRange> intervals, const BarrierOptions& options,
                     Callback<Result<std::vector<PinnedInterval>>> done) override;
   void ScrubRange(const KeyRange& range) override { state_.store->ScrubRange(range); }
+  std::shared_ptr<RangePurge> StartPurge(const KeyRange& range) override {
+    return state_.store->StartPurge(range);
+  }
   void CreateFirstBucket(Callback<Status> done) override;
   void SplitAt(std::string key, Callback<Status> done) override;
   void MergeAt(std::string key, Callback<Status> done) override;

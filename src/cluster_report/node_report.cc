@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "cluster_report/busiest_keys.h"
 #include "cluster_report/dead_leases.h"
+#include "cluster_report/node_purge.h"
 #include "cluster_report/report_collection.h"
 #include "group/retained_copy_files.h"
 #include "index/locator.h"
@@ -347,7 +348,8 @@ std::vector<GroupId> ListAbsentGroups(const NodeContext& context) {
 }
 
 void RegisterNodeReportHandler(const NodeContext& context) {
-  context.transport.SetHandler(MessageType::kNodeReport, [&context](Incoming incoming) {
+  const auto purges = std::make_shared<NodePurgeSet>(context);
+  context.transport.SetHandler(MessageType::kNodeReport, [&context, purges](Incoming incoming) {
     wire::NodeReportRequest request;
     if (!incoming.ParseBody(request)) {
       return context.transport.ReplyError(
@@ -370,7 +372,9 @@ void RegisterNodeReportHandler(const NodeContext& context) {
                                       Timestamp(Timestamp::duration(request.proposed_cutoff_us())),
                                       BuildReport(context, request), incoming.reply_token);
     }
-    context.transport.Reply(incoming.reply_token, BuildReport(context, request), {});
+    wire::NodeReport report = BuildReport(context, request);
+    if (request.has_purge()) *report.mutable_purge() = purges->Advance(request.purge());
+    context.transport.Reply(incoming.reply_token, report, {});
   });
 }
 

@@ -12,6 +12,7 @@
 #include "group/recovery.h"
 #include "group/replica_slot.h"
 #include "group/tombstone_archive.h"
+#include "raft/codec.h"
 
 namespace rpstore {
 namespace replication {
@@ -130,6 +131,32 @@ class RaftGroupHost final : public GroupHost {
 
   std::vector<GroupId> ListAwaitedGroups() const override {
     return ListGroups(&ReplicaSlot::AwaitsSnapshot);
+  }
+
+  // A record of each replica makes the purge wait for a checkpoint that is captured after this
+  // call.
+  void StartLogPurge() override {
+    snapshot_count_at_purge_ = context_.metrics.snapshots_installed.Value();
+    const auto on_durable = [this] {
+      if (--unsynced_purge_record_count_ == 0) context_.wal->StartPurge();
+    };
+    ++unsynced_purge_record_count_;
+    ForEachReplica([&](RaftReplica& replica) {
+      ++unsynced_purge_record_count_;
+      context_.wal->Append(replica.group(), raft::EncodeLogWrite({}), on_durable);
+    });
+    on_durable();
+  }
+
+  Result<PurgeState> PollLogPurge() override {
+    context_.ticks.RecordActivity();
+    if (context_.metrics.snapshots_installed.Value() != snapshot_count_at_purge_) {
+      return PurgeState::kOutdated;
+    }
+    if (unsynced_purge_record_count_ > 0) return PurgeState::kRunning;
+    return context_.wal->PollPurge().map([](bool is_finished) {
+      return is_finished ? PurgeState::kFinished : PurgeState::kRunning;
+    });
   }
 
   Duration GetSuspensionTime() const override {
@@ -369,6 +396,8 @@ class RaftGroupHost final : public GroupHost {
   wire::GroupBatch received_batch_;
   Peer sender_;
   std::int64_t suspension_tick_ = 0;
+  std::size_t unsynced_purge_record_count_ = 0;
+  double snapshot_count_at_purge_ = 0;
   CallbackGuard guard_;
 };
 

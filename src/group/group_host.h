@@ -12,6 +12,7 @@
 #include "group/replica.h"
 #include "protocol/transport.h"
 #include "runtime/file_inventory.h"
+#include "storage/purge.h"
 
 namespace rpstore {
 
@@ -107,6 +108,10 @@ class GroupHost {
   virtual std::vector<GroupId> ListHeldGroups() const = 0;
   // Returns the held groups without a running replica, and those that are between two fetches.
   virtual std::vector<GroupId> ListAwaitedGroups() const = 0;
+  // Makes every replica write a new checkpoint, and deletes all present files of the WAL.
+  virtual void StartLogPurge() = 0;
+  // Advances the latest such purge. It is outdated once a snapshot is installed.
+  virtual Result<PurgeState> PollLogPurge() = 0;
 
   // Returns for how long the replicas have been stopped because of a duplicate id, or zero.
   virtual Duration GetSuspensionTime() const = 0;

@@ -92,6 +92,7 @@ Status PartitionedStore::AddRuns(const KeyRange& range, const std::vector<BlockR
       partition.GetMutableRuns().AddRun(run.ClipTo(partition.range));
   }
   compactor_.NotifyChanged();
+  compactor_.NotifyReceived(range, runs);
   for (const Run& run : added_runs) flusher_.AddTables(run.tables);
   ChargeMemory(memory_bytes);
   return {};
@@ -215,6 +216,17 @@ void PartitionedStore::CreateCheckpoint(Callback<Result<Checkpoint>> done) {
             },
             std::move(done));
       });
+}
+
+std::shared_ptr<RangePurge> PartitionedStore::StartPurge(const KeyRange& range) {
+  auto purge = std::make_shared<StorePurge>(context_, partitions_, segments_, range,
+                                            [this] { scheduler_->RequestCompaction(); });
+  compactor_.AddPurge(purge);
+  FreezeMemtables();
+  FlushTables([weak_purge = std::weak_ptr(purge)](const Status& status) {
+    if (const auto flushed_purge = weak_purge.lock()) flushed_purge->HandleFlushed(status);
+  });
+  return purge;
 }
 
 void PartitionedStore::StartFlush() {

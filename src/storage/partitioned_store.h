@@ -59,6 +59,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   void DeleteUnreferencedFiles() override { segments_.DeleteUnreferencedFiles(); }
 
   void CreateCheckpoint(Callback<Result<Checkpoint>> done) override;
+  std::shared_ptr<RangePurge> StartPurge(const KeyRange& range) override;
   void ScrubRange(const KeyRange& range) override { scrubber_.ScrubRange(range); }
   Status CheckDisk() const override;
 

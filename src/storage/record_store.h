@@ -17,6 +17,7 @@
 #include "runtime/runtime.h"
 #include "storage/bloom_filter.h"
 #include "storage/checkpoint.h"
+#include "storage/purge.h"
 
 namespace rpstore {
 
@@ -153,6 +154,9 @@ class RecordStore {
 
   // Makes the records and boundaries as of this call durable. Later changes are excluded.
   virtual void CreateCheckpoint(Callback<Result<Checkpoint>> done) = 0;
+  // Starts to replace every file that may have a value of `range` which is erased, overwritten or
+  // expired by now. The old files are deleted only after a later checkpoint.
+  virtual std::shared_ptr<RangePurge> StartPurge(const KeyRange& range) = 0;
   // Verifies the stored blocks of `range` now, ahead of the periodic scrub.
   virtual void ScrubRange(const KeyRange& range) = 0;
   // Returns an error while flushes fail, or a flush or a step of the scrub hangs.

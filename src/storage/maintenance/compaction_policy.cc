@@ -175,4 +175,26 @@ std::vector<CompactionTask> PlanCompaction(std::span<Partition* const> partition
   return std::move(job.tasks);
 }
 
+std::vector<CompactionTask> PlanFullMerges(std::span<Partition* const> partitions,
+                                           const KeyRange& range) {
+  JobBuilder job{kMaxJobRawBytes};
+  for (const Partition* partition : partitions) {
+    const std::span<const Run> runs = partition->run_list().GetStoredRuns();
+    if (job.IsFull() || !partition->range.Overlaps(range)) break;
+    if (runs.empty()) continue;
+    job.AddTask(*partition, partition->range.Intersect(range), {.newest = runs.front().sequence});
+  }
+  return std::move(job.tasks);
+}
+
+std::vector<CompactionTask> PlanRelocations(std::span<Partition* const> partitions,
+                                            const FileIdSet& files) {
+  JobBuilder job{kMaxJobRawBytes};
+  const auto is_relocated = [&files](const TableRef& reference) {
+    return reference.table->is_on_disk() && files.contains(reference.table->location.file->id());
+  };
+  PlanRewrites(partitions, is_relocated, job);
+  return std::move(job.tasks);
+}
+
 }  // namespace rpstore::storage

@@ -38,4 +38,12 @@ std::vector<CompactionTask> PlanCompaction(std::span<Partition* const> partition
                                            const FileRewrites& rewrites, Timestamp expiry_cutoff,
                                            std::optional<std::uint64_t> step_bytes);
 
+// Returns a job that merges all stored runs inside `range`, for the first of `partitions` that have
+// any. The tasks ascend.
+std::vector<CompactionTask> PlanFullMerges(std::span<Partition* const> partitions,
+                                           const KeyRange& range);
+// Returns a job that rewrites some of the tables that `partitions` have in `files`.
+std::vector<CompactionTask> PlanRelocations(std::span<Partition* const> partitions,
+                                            const FileIdSet& files);
+
 }  // namespace rpstore::storage

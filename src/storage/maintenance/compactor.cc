@@ -50,6 +50,7 @@ bool Compactor::RunStep() {
   if (context_.runtime().Now() >= pressure_check_time_.value_or(TimePoint::max()))
     CheckDiskPressure();
   if (!sweep_) {
+    if (!std::exchange(has_purged_since_sweep_, false) && RunPurgeStep()) return true;
     if (satisfied_limits_ == ChooseLimits()) return false;
     satisfied_limits_ = ChooseLimits();
     sweep_ = Sweep{satisfied_limits_, FileUsage(segments_.files()), segments_.GetStepBytes()};
@@ -64,7 +65,9 @@ bool Compactor::RunStep() {
   const RunSequence max_measured_sequence =
       std::max(partitions_.last_sequence(), min_age) - min_age;
   if (!tasks.empty()) {
-    StartJob(std::move(tasks), !is_lagging);
+    sweep_->started_job = true;
+    StartJob(std::move(tasks), !is_lagging, sweep_->limits != &kDiskFullLimits,
+             [this](Result<SegmentSet::JobOutput> output) { FinishJob(std::move(output)); });
   } else if (GarbageMeasurement measurement(partitions, max_measured_sequence);
              !measurement.empty()) {
     StartMeasurement(std::move(measurement));
@@ -95,6 +98,12 @@ void Compactor::NotifyErased(const Erasure& erasure) {
 void Compactor::RequestRewrite(std::uint64_t file_id) {
   requested_rewrites_.insert(file_id);
   NotifyChanged();
+}
+
+void Compactor::NotifyReceived(const KeyRange& range, const std::vector<BlockRun>& runs) {
+  for (const std::weak_ptr<StorePurge>& entry : purges_) {
+    if (const std::shared_ptr<StorePurge> purge = entry.lock()) purge->NotifyReceived(range, runs);
+  }
 }
 
 const CompactionLimits* Compactor::ChooseLimits() const {
@@ -164,8 +173,29 @@ void Compactor::StartMeasurement(GarbageMeasurement measurement) {
       });
 }
 
-void Compactor::StartJob(std::vector<CompactionTask> tasks, bool may_yield) {
-  sweep_->started_job = true;
+bool Compactor::RunPurgeStep() {
+  std::erase_if(purges_, std::mem_fn(&std::weak_ptr<StorePurge>::expired));
+  const auto entry =
+      std::ranges::find_if(purges_, [](const auto& purge) { return purge.lock()->HasJobs(); });
+  if (entry == purges_.end()) return false;
+  std::vector<CompactionTask> tasks = entry->lock()->PlanNextJob();
+  if (tasks.empty()) {
+    request_step_();
+    return true;
+  }
+  StartJob(std::move(tasks), /*may_yield=*/true, /*checks_disk_space=*/true,
+           [this, weak_purge = *entry](Result<SegmentSet::JobOutput> output) {
+             if (const auto purge = weak_purge.lock()) purge->HandleJobResult(output);
+             InstallJobOutput(output);
+             has_purged_since_sweep_ = true;
+             NotifyChanged();
+             request_step_();
+           });
+  return true;
+}
+
+void Compactor::StartJob(std::vector<CompactionTask> tasks, bool may_yield, bool checks_disk_space,
+                         Callback<Result<SegmentSet::JobOutput>> done) {
   std::vector<SegmentSet::WriteTask> write_tasks;
   std::uint64_t raw_bytes = 0;
   for (CompactionTask& task : tasks) {
@@ -176,24 +206,25 @@ void Compactor::StartJob(std::vector<CompactionTask> tasks, bool may_yield) {
           return ExecuteCompactionTask(std::move(task), filter, writer);
         });
   }
-  if (sweep_->limits != &kDiskFullLimits) {
-    write_tasks.insert(write_tasks.begin(), MakeDiskSpaceCheck(raw_bytes));
-  }
+  if (checks_disk_space) write_tasks.insert(write_tasks.begin(), MakeDiskSpaceCheck(raw_bytes));
   context_.runtime().HitProbe("storage.compaction_started");
-  segments_.WriteTables(
-      std::move(write_tasks), may_yield, context_.engine().compacted_bytes,
-      [this](Result<SegmentSet::JobOutput> output) { FinishJob(std::move(output)); });
+  segments_.WriteTables(std::move(write_tasks), may_yield, context_.engine().compacted_bytes,
+                        std::move(done));
+}
+
+void Compactor::InstallJobOutput(Result<SegmentSet::JobOutput>& output) {
+  const std::vector<RunningTask> tasks = std::exchange(running_tasks_, {});
+  if (!output) return;
+  const auto task_outputs = std::span(*output).last(tasks.size());
+  for (std::size_t index = 0; index < tasks.size(); ++index) {
+    InstallOutput(tasks[index], std::move(task_outputs[index]));
+  }
+  context_.runtime().HitProbe("storage.compaction_finished");
 }
 
 void Compactor::FinishJob(Result<SegmentSet::JobOutput> output) {
-  const std::vector<RunningTask> tasks = std::exchange(running_tasks_, {});
-  if (output) {
-    const auto task_outputs = std::span(*output).last(tasks.size());
-    for (std::size_t index = 0; index < tasks.size(); ++index) {
-      InstallOutput(tasks[index], std::move(task_outputs[index]));
-    }
-    context_.runtime().HitProbe("storage.compaction_finished");
-  } else {
+  InstallJobOutput(output);
+  if (!output) {
     spdlog::warn("compaction failed and will be retried: {}", output.error().ToString());
     context_.runtime().HitProbe("storage.compaction_failed");
     for (const std::uint64_t id : std::exchange(requested_rewrites_, {})) rewrites_.files.erase(id);

@@ -6,6 +6,7 @@
 
 #include "storage/maintenance/compaction_policy.h"
 #include "storage/maintenance/garbage_measurement.h"
+#include "storage/maintenance/store_purge.h"
 #include "storage/partition/partition_map.h"
 #include "storage/segment/segment_set.h"
 
@@ -34,6 +35,10 @@ class Compactor {
   void NotifyErased(const Erasure& erasure);
   // Relocates the tables of a file after the merges that are due. A failed job drops the request.
   void RequestRewrite(std::uint64_t file_id);
+  // Runs a job of `purge` after each sweep, for as long as it exists and has any.
+  void AddPurge(std::weak_ptr<StorePurge> purge) { purges_.push_back(std::move(purge)); }
+  // See StorePurge::NotifyReceived.
+  void NotifyReceived(const KeyRange& range, const std::vector<BlockRun>& runs);
 
   bool is_running() const { return !running_tasks_.empty() || is_measuring_; }
 
@@ -58,8 +63,13 @@ class Compactor {
   // Starts reclaiming space if the disk is under pressure.
   void CheckDiskPressure();
   void StartMeasurement(GarbageMeasurement measurement);
-  void StartJob(std::vector<CompactionTask> tasks, bool may_yield);
+  // Returns false if no purge has work.
+  bool RunPurgeStep();
+  void StartJob(std::vector<CompactionTask> tasks, bool may_yield, bool checks_disk_space,
+                Callback<Result<SegmentSet::JobOutput>> done);
   void FinishJob(Result<SegmentSet::JobOutput> output);
+  // Ends the running job, and installs its output if it has succeeded.
+  void InstallJobOutput(Result<SegmentSet::JobOutput>& output);
   void InstallOutput(const RunningTask& task, std::vector<WrittenTable> tables);
 
   StoreContext& context_;
@@ -70,6 +80,8 @@ class Compactor {
   std::optional<Sweep> sweep_;
   FileRewrites rewrites_;  // As selected by the last sweep.
   FileIdSet requested_rewrites_;
+  std::vector<std::weak_ptr<StorePurge>> purges_;
+  bool has_purged_since_sweep_ = false;
   // The limits that the store is within once the current sweep ends, if any.
   const CompactionLimits* satisfied_limits_ = nullptr;
   bool reclaiming_space_ = false;  // From finding the disk full until no job frees space.

@@ -203,6 +203,16 @@ class GroupCommitWal final : public Wal {
     files_.SetShrinking(is_shrinking);
     if (is_shrinking) ReleaseFiles();
   }
+  void StartPurge() override { files_.StartPurge(); }
+  Result<bool> PollPurge() override {
+    // Only a batch moves the log to another file. Its own sequence makes it the newest one.
+    if (files_.current().is_purged && !std::exchange(writing_, true)) {
+      if (queued_records_.empty()) ++last_sequence_;
+      StartWrite();
+    }
+    ReleaseFiles();
+    return files_.IsPurgeFinished();
+  }
   std::uint64_t GetPendingBytes() const override { return pending_bytes_; }
 
  private:

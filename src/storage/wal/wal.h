@@ -75,6 +75,11 @@ class Wal {
   // While set, the log deletes its free files but one, and asks for every checkpoint that frees
   // one.
   virtual void SetShrinking(bool is_shrinking) = 0;
+  // Moves to a new file, puts every group with a record in the present ones under pressure, and
+  // deletes those instead of recycling them.
+  virtual void StartPurge() = 0;
+  // Advances the latest purge, and returns whether it is finished. Call it periodically.
+  virtual Result<bool> PollPurge() = 0;
   // Returns the bytes appended but not yet durable.
   virtual std::uint64_t GetPendingBytes() const = 0;
 };

@@ -19,6 +19,7 @@ struct WalFile {
   // The end of the newest batch, and that batch's last sequence.
   std::uint64_t write_offset = 0;
   WalSequence last_sequence = 0;
+  bool is_purged = false;  // It is deleted instead of recycled, as soon as possible.
 
   // Accounts for `batch`, which is stored at `offset`.
   void RecordBatch(const WalBatch& batch, std::uint64_t offset);

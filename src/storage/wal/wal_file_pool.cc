@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <tuple>
+#include <utility>
+
+#include "base/error.h"
 
 namespace rpstore {
 namespace {
@@ -22,9 +24,9 @@ WalFilePool::WalFilePool(Runtime& runtime, const WalOptions& options, std::vecto
       last_switch_time_(runtime.Now()) {}
 
 void WalFilePool::ReserveSpace(std::uint64_t batch_bytes) {
-  if (current().write_offset == 0 || current().write_offset + batch_bytes <= current().size_bytes) {
+  const bool fits = current().write_offset + batch_bytes <= current().size_bytes;
+  if (current().write_offset == 0 || (fits && (!current().is_purged || free_files_.empty())))
     return;
-  }
   if (free_files_.empty()) return runtime_.HitProbe("wal.file_extended");
 
   const Duration fill_time = runtime_.Now() - std::exchange(last_switch_time_, runtime_.Now());
@@ -37,10 +39,8 @@ void WalFilePool::ReserveSpace(std::uint64_t batch_bytes) {
 }
 
 void WalFilePool::PrepareSpareFile() {
-  if (creating_file_ || !free_files_.empty() || current().write_offset < current().size_bytes / 4) {
-    return;
-  }
-  CreateSpareFile(runtime_.random()());
+  const bool is_needed = current().is_purged || current().write_offset >= current().size_bytes / 4;
+  if (is_needed && !creating_file_ && free_files_.empty()) CreateSpareFile(runtime_.random()());
 }
 
 void WalFilePool::SetShrinking(bool is_shrinking) {
@@ -74,21 +74,48 @@ void WalFilePool::ReleaseFilesBefore(WalSequence sequence) {
   // The newest batch must survive until the current file holds a newer one.
   const std::size_t min_live_count = current().write_offset == 0 ? 2 : 1;
   while (live_files_.size() > min_live_count && live_files_.front().last_sequence < sequence) {
-    free_files_.push_back(std::move(live_files_.front()));
+    WalFile& file = live_files_.front();
+    file.is_purged ? RemoveFile(std::move(file)) : free_files_.push_back(std::move(file));
     live_files_.pop_front();
   }
   while (free_files_.size() > 1 &&
          (is_shrinking_ || GetTotalBytes() > GetPressureBytes() + 3 * new_file_bytes_)) {
-    // A file whose removal fails is recycled after the next restart.
-    runtime_.RunBlocking(
-        WorkClass::kBackground,
-        [inventory = options_.inventory, file = std::move(free_files_.back())]() mutable {
-          file.handle.reset();
-          std::ignore = inventory->Remove(file.path);
-        },
-        [] {});
+    RemoveFile(std::move(free_files_.back()));
     free_files_.pop_back();
   }
+}
+
+// A file whose removal fails is recycled after the next restart, or removed by the next purge.
+void WalFilePool::RemoveFile(WalFile file) {
+  ++running_removal_count_;
+  auto on_removed = [this, path = file.path](const Status& status) {
+    --running_removal_count_;
+    if (status.ok()) return;
+    unremoved_files_.push_back({.path = path});
+    removal_error_ = status;
+  };
+  RunOnWorker(
+      runtime_, WorkClass::kBackground,
+      [&file_system = runtime_.file_system(), options = options_,
+       file = std::move(file)]() mutable {
+        file.handle.reset();
+        const Status status = options.inventory->Remove(file.path);
+        if (!status.ok() && status.code() != StatusCode::kNotFound) return status;
+        return file_system.SyncDirectory(options.directory);
+      },
+      guard_.Wrap(std::move(on_removed)));
+}
+
+void WalFilePool::StartPurge() {
+  for (WalFile& file : live_files_) file.is_purged = true;
+  for (WalFile& file : std::exchange(free_files_, {})) RemoveFile(std::move(file));
+  for (WalFile& file : std::exchange(unremoved_files_, {})) RemoveFile(std::move(file));
+  PrepareSpareFile();
+}
+
+Result<bool> WalFilePool::IsPurgeFinished() const {
+  if (!unremoved_files_.empty()) return MakeError(removal_error_);
+  return !live_files_.front().is_purged && running_removal_count_ == 0;
 }
 
 WalSequence WalFilePool::GetPressureSequence() const {
@@ -96,7 +123,7 @@ WalSequence WalFilePool::GetPressureSequence() const {
   std::uint64_t used_bytes = live_files_.back().write_offset;
   for (auto file = std::next(live_files_.rbegin()); file != live_files_.rend(); ++file) {
     used_bytes += file->size_bytes;
-    if (used_bytes > limit_bytes) return file->last_sequence;
+    if (used_bytes > limit_bytes || file->is_purged) return file->last_sequence;
   }
   return 0;
 }

@@ -24,7 +24,11 @@ class WalFilePool {
   void SetShrinking(bool is_shrinking);
   // Frees the files whose records all precede `sequence`.
   void ReleaseFilesBefore(WalSequence sequence);
+  // See Wal::StartPurge. The next batch after a spare file is ready leaves the current file.
+  void StartPurge();
 
+  // Returns whether the files of every StartPurge so far are deleted, or why one was not.
+  Result<bool> IsPurgeFinished() const;
   // Returns the sequence up to which records should be released now, or 0.
   WalSequence GetPressureSequence() const;
   bool IsOutOfSpace() const { return retry_timer_ != nullptr && free_files_.empty(); }
@@ -33,6 +37,7 @@ class WalFilePool {
   std::uint64_t GetPressureBytes() const;
   std::uint64_t GetTotalBytes() const;
   void CreateSpareFile(std::uint64_t id);
+  void RemoveFile(WalFile file);
 
   Runtime& runtime_;
   const WalOptions options_;
@@ -40,6 +45,9 @@ class WalFilePool {
   std::vector<WalFile> free_files_;
   std::uint64_t new_file_bytes_;
   TimePoint last_switch_time_;
+  std::size_t running_removal_count_ = 0;
+  std::vector<WalFile> unremoved_files_;  // Their removal has failed with `removal_error_`.
+  Status removal_error_;
   bool creating_file_ = false;
   bool is_shrinking_ = false;
   // Set from a failed creation until one succeeds or is no longer needed.
