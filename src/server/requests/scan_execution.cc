@@ -66,6 +66,14 @@ std::uint64_t EstimateMetadataBytes(const ReadResult& result) {
   return size_bytes;
 }
 
+void CountBucketStarts(std::span<const BucketDescriptor> buckets, const KeyRange& covered,
+                       wire::ScanPiece& piece) {
+  const auto starts_inside = [&](const auto& bucket) { return covered.Contains(bucket.range.low); };
+  const auto starts_at_low = [&](const auto& bucket) { return bucket.range.low == covered.low; };
+  piece.set_bucket_starts(absl::c_count_if(buckets, starts_inside));
+  piece.set_starts_at_bucket(absl::c_any_of(buckets, starts_at_low));
+}
+
 }  // namespace
 
 void AddFailedPiece(const KeyRegion& region, const Status& status, wire::ScanReply& reply) {
@@ -95,6 +103,12 @@ ScanExecution::ScanExecution(const NodeContext& context, Locator& locator, ReadA
       stale_image_(request.header().forwards() > 0),
       done_(std::move(done)) {
   if (stale_image_) reply_.mutable_header()->set_forwards(request.header().forwards());
+}
+
+void ScanExecution::SetQuery(std::shared_ptr<const query::RecordQuery> query,
+                             CallbackGuard& guard) {
+  query_guard_ = &guard;
+  budget_ = query_.emplace(std::move(query), budget_).AdjustReadBudget(budget_);
 }
 
 void ScanExecution::Start(std::vector<BucketGroup*> groups, ExecutionTokens tokens,
@@ -303,7 +317,35 @@ void ScanExecution::ReadRefusedPart(const Part& part) {
                                }});
 }
 
+// The execution keeps its reservation and its tokens meanwhile, which bounds the workers' queue.
+void ScanExecution::EvaluateQuery(QueryExecution query) {
+  context_.runtime.HitProbe("scan.query_evaluated");
+  RunOnWorker(
+      context_.runtime, WorkClass::kQuery,
+      [query = std::move(query), reply = std::move(reply_),
+       blocks = std::move(attachment_)]() mutable {
+        query.EvaluateReply(reply, blocks);
+        return std::pair(std::move(reply), std::move(blocks));
+      },
+      query_guard_->Wrap([self = shared_from_this()](auto result) {
+        std::tie(self->reply_, self->attachment_) = std::move(result);
+        self->RecountBuckets();
+        self->SendReply();
+      }));
+}
+
+void ScanExecution::RecountBuckets() {
+  for (wire::ScanPiece& piece : *reply_.mutable_pieces()) {
+    const BucketGroup* group = context_.buckets.FindGroup(GroupId{piece.group()});
+    if (group == nullptr || piece.bucket_starts() == 0) continue;
+    const KeyRange covered = FromWire(piece.range());
+    CountBucketStarts(group->ListBuckets(covered, kMaxDescriptorsPerMessage, budget_.reverse),
+                      covered, piece);
+  }
+}
+
 void ScanExecution::SendReply() {
+  if (query_ && !attachment_.empty()) return EvaluateQuery(*std::exchange(query_, std::nullopt));
   reply_.set_read_time_us(EndPhase());
   done_(reply_, attachment_);
 }
@@ -331,7 +373,7 @@ void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
   DescribeBuckets(part, result->covered, &piece);
   if (BucketGroup* group = context_.buckets.FindGroup(part.group)) {
     group->RecordSentBytes(result->covered.low, size_bytes);
-    if (result->covered != part.interval.range) AddReadPosition(part, group->replica());
+    if (query_ || result->covered != part.interval.range) AddReadPosition(part, group->replica());
   }
 
   budget_.max_bytes -= std::min(size_bytes, budget_.max_bytes);
@@ -361,11 +403,7 @@ void ScanExecution::DescribeBuckets(const Part& part, const KeyRange& covered,
   if (stale_image_ &&
       std::cmp_less(reply_.header().adjustment().buckets_size(), 2 * kMaxDescriptorsPerMessage))
     AddAdjustment(buckets);
-  if (piece == nullptr) return;
-  for (const BucketDescriptor& bucket : buckets) {
-    if (covered.Contains(bucket.range.low)) piece->set_bucket_starts(piece->bucket_starts() + 1);
-    if (bucket.range.low == covered.low) piece->set_starts_at_bucket(true);
-  }
+  if (piece != nullptr) CountBucketStarts(buckets, covered, *piece);
 }
 
 void ScanExecution::AddAdjustment(std::span<const BucketDescriptor> descriptors) {

@@ -10,6 +10,7 @@
 #include "index/locator.h"
 #include "node_context/node_context.h"
 #include "server/admission/read_admission.h"
+#include "server/requests/query_execution.h"
 
 namespace rpstore {
 
@@ -32,6 +33,8 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   ScanExecution(const NodeContext& context, Locator& locator, ReadAdmission& admission,
                 const wire::ScanRequest& request, std::vector<KeyRegion> regions, Completion done);
 
+  // Call it before Start, if the request has a query. `guard` ends with the node.
+  void SetQuery(std::shared_ptr<const query::RecordQuery> query, CallbackGuard& guard);
   // `groups` is not empty.
   void Start(std::vector<BucketGroup*> groups, ExecutionTokens tokens, ReplyToken reply_token,
              TimePoint deadline);
@@ -63,6 +66,8 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   // Waits for memory, and then replies with `part` alone.
   void ReadRefusedPart(const Part& part);
   void SendReply();
+  void EvaluateQuery(QueryExecution query);
+  void RecountBuckets();  // Of the pieces that the evaluation has shortened.
   void OnRead(const Part& part, Result<ReadResult> result);
   void AddReadPosition(const Part& part, const Replica& replica);
   void DescribeBuckets(const Part& part, const KeyRange& covered, wire::ScanPiece* piece);
@@ -78,7 +83,9 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   std::vector<std::shared_ptr<storage::MemoryCharge>> large_block_charges_;
   std::vector<KeyRegion> regions_;
   const Epoch client_epoch_;
-  ReadOptions budget_;
+  ReadOptions budget_;                   // With a query, of the blocks to examine.
+  std::optional<QueryExecution> query_;  // Until it is evaluated.
+  CallbackGuard* query_guard_ = nullptr;
   const google::protobuf::RepeatedPtrField<wire::TermClaim> term_claims_;
   const wire::ReadPosition read_position_;
   const NodeId silent_node_;

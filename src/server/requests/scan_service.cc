@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/error.h"
+#include "protocol/query_coding.h"
 #include "routing/wire_conversion.h"
 #include "server/admission/load_signal.h"
 #include "server/requests/scan_execution.h"
@@ -176,6 +177,8 @@ void ScanService::HandleScan(const Incoming& incoming) {
     return forwarder_.ForwardToOwner(std::move(forwarded));
   }
 
+  Result<std::shared_ptr<const query::RecordQuery>> query = DecodeQuery(request.query());
+  if (!query) return context_.transport.ReplyError(token, query.error());
   ExecutionTokens execution_tokens = AcquireExecutionTokens(groups);
   if (execution_tokens.empty()) {
     wire::ScanReply reply;
@@ -204,10 +207,11 @@ void ScanService::HandleScan(const Incoming& incoming) {
     sent_bytes_.Increment(static_cast<double>(size_bytes));
     latency_.Observe(std::chrono::duration<double>(context_.runtime.Now() - start_time).count());
   };
-  std::make_shared<ScanExecution>(context_, locator_, admission_, request, std::move(*regions),
-                                  std::move(send_reply))
-      ->Start(std::move(groups), std::move(execution_tokens), token,
-              incoming.arrival_time + GetRequestTimeout(request.header()));
+  const auto execution = std::make_shared<ScanExecution>(
+      context_, locator_, admission_, request, std::move(*regions), std::move(send_reply));
+  if (*query != nullptr) execution->SetQuery(std::move(*query), guard_);
+  execution->Start(std::move(groups), std::move(execution_tokens), token,
+                   incoming.arrival_time + GetRequestTimeout(request.header()));
 }
 
 ExecutionTokens ScanService::AcquireExecutionTokens(std::span<BucketGroup* const> groups) {

@@ -39,6 +39,7 @@ class ScanService {
   std::shared_ptr<char> execution_token_ = std::make_shared<char>();
   // The same for each group's executions beyond the node's limit.
   absl::flat_hash_map<GroupId, std::shared_ptr<char>> extra_tokens_;
+  CallbackGuard guard_;
 };
 
 }  // namespace rpstore
