@@ -37,6 +37,9 @@ void PublishToPage(IndexContext& context, const KeyRange& page,
 
 void DescriptorPublisher::PublishEvent(const BucketEvent& event) {
   if (!event.is_leader || event.buckets.empty()) return;
+  if (event.kind != BucketEvent::Kind::kSplit && event.kind != BucketEvent::Kind::kMerged) {
+    groups_[event.group].listed_version = 0;
+  }
   for (const KeyRange& page : context_.pages.ListPages(GetEnclosingRange(event.buckets))) {
     PublishToPage(context_, page, SelectOverlapping(event.buckets, page), /*relayed=*/false);
   }
@@ -53,29 +56,46 @@ void DescriptorPublisher::RelayToOtherPages(std::span<const BucketDescriptor> de
 }
 
 void DescriptorPublisher::RefreshPages() {
-  auto previous = std::exchange(publications_, {});
+  const TimePoint now = context_.runtime.Now();
+  auto previous = std::exchange(groups_, {});
   for (BucketGroup* group : context_.buckets.groups()) {
     if (!group->replica().IsLeader()) continue;
-    for (KeyRange remaining = KeyRange::All(); !remaining.empty();) {
-      const std::vector<BucketDescriptor> first = group->ListBuckets(remaining, 1, false);
-      if (first.empty()) break;
-      const KeyRange page = context_.pages.FindPage(first.front().range.Intersect(remaining));
-      const std::pair key(group->replica().group(), page.low);
-      RefreshPage(*group, page, publications_[key] = std::move(previous[key]));
-      remaining.low = page.high;
+    const GroupId id = group->replica().group();
+    GroupPages& pages = groups_[id] = std::move(previous[id]);
+    if (pages.listed_version != context_.pages.version() ||
+        now - pages.listing_time >= kMinRefreshPeriod) {
+      UpdatePages(*group, pages);
+    }
+    for (auto& [low, publication] : pages.publications) {
+      if (now >= publication.refresh_time)
+        Publish(*group, {low, publication.page_high}, publication);
     }
   }
 }
 
-void DescriptorPublisher::RefreshPage(BucketGroup& group, const KeyRange& page,
-                                      Publication& publication) {
-  const TimePoint now = context_.runtime.Now();
-  const std::vector<NodeId>& holders = context_.pages.GetHolders(page);
-  if (now < publication.refresh_time && page.high <= publication.page_high &&
-      holders == publication.holders)
-    return;
+void DescriptorPublisher::UpdatePages(BucketGroup& group, GroupPages& pages) {
+  auto previous = std::exchange(pages.publications, {});
+  pages.listed_version = context_.pages.version();
+  pages.listing_time = context_.runtime.Now();
+  for (KeyRange remaining = KeyRange::All(); !remaining.empty();) {
+    const std::vector<BucketDescriptor> first = group.ListBuckets(remaining, 1, false);
+    if (first.empty()) break;
+    const KeyRange page = context_.pages.FindPage(first.front().range.Intersect(remaining));
+    Publication& publication = pages.publications[page.low] = std::move(previous[page.low]);
+    // The holders of a page that has shrunk already have its entries.
+    if (page.high > publication.page_high ||
+        context_.pages.GetHolders(page) != publication.holders) {
+      publication.refresh_time = {};
+    }
+    publication.page_high = remaining.low = page.high;
+  }
+}
+
+void DescriptorPublisher::Publish(BucketGroup& group, const KeyRange& page,
+                                  Publication& publication) {
   const Duration jitter(context_.runtime.random()() % kMinRefreshPeriod.count());
-  publication = {page.high, holders, now + kMinRefreshPeriod + jitter};
+  publication.holders = context_.pages.GetHolders(page);
+  publication.refresh_time = context_.runtime.Now() + kMinRefreshPeriod + jitter;
   PublishToPage(context_, page, group.ListBuckets(page, kMaxDescriptorsPerMessage, false),
                 /*relayed=*/false);
 }

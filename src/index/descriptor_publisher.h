@@ -38,10 +38,18 @@ class DescriptorPublisher {
     TimePoint refresh_time;
   };
 
-  void RefreshPage(BucketGroup& group, const KeyRange& page, Publication& publication);
+  // The pages that the buckets of one led group overlap.
+  struct GroupPages {
+    std::map<std::string, Publication> publications;  // By the page's low bound.
+    std::uint64_t listed_version = 0;  // Of the PageDirectory. Zero after a change of ownership.
+    TimePoint listing_time;
+  };
+
+  void UpdatePages(BucketGroup& group, GroupPages& pages);
+  void Publish(BucketGroup& group, const KeyRange& page, Publication& publication);
 
   IndexContext& context_;
-  std::map<std::pair<GroupId, std::string>, Publication> publications_;  // By group and page.
+  std::map<GroupId, GroupPages> groups_;
 };
 
 }  // namespace rpstore

@@ -52,7 +52,13 @@ const std::vector<NodeId>& PageDirectory::GetHolders(const KeyRange& page) {
   return entry->second;
 }
 
+void PageDirectory::ClearCache() {
+  ++version_;
+  holders_.clear();
+}
+
 void PageDirectory::TrimCache() {
+  ++version_;
   if (cached_holder_count_ != GetHolderCount() ||
       holders_.size() > 2 * membership_.page_bounds().size()) {
     ClearCache();

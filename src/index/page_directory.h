@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <span>
 #include <string>
@@ -33,14 +34,17 @@ class PageDirectory {
   // Returns the nodes that would hold `page` if `excluded` were down.
   std::vector<NodeId> ComputeHolders(const KeyRange& page, std::span<const NodeId> excluded) const;
   // Call after the nodes change.
-  void ClearCache() { holders_.clear(); }
+  void ClearCache();
   // Call after the page bounds change. The holders of the other pages usually stay the same.
   void TrimCache();
+  // Changes whenever the bounds or the holders of a page may have changed.
+  std::uint64_t version() const { return version_; }
 
  private:
   const Membership& membership_;
   std::map<std::string, std::vector<NodeId>> holders_;  // By the page's low bound.
   std::size_t cached_holder_count_ = 0;
+  std::uint64_t version_ = 1;
 };
 
 }  // namespace rpstore

@@ -57,19 +57,16 @@ bool PageResizer::CanResize(const KeyRange& page) const {
 void PageResizer::ResizePages() {
   const TimePoint now = context_.runtime.Now();
   auto previous = std::exchange(underfull_since_, {});
-  auto previous_sizes = std::exchange(sizes_, {});
-  const CoverageSet changed = store_.TakeChangedRanges();
-  for (const KeyRange& page : store_.ListHeldPages()) {
-    if (!CanResize(page)) continue;
+  for (auto& [low, held] : store_.held_pages()) {
+    const KeyRange& page = held.range;
+    if (!held.is_first_holder || changing_pages_.contains(low)) continue;
     const auto list_entries = [&] { return store_.entries().List(page, SIZE_MAX); };
-    PageSize& size = sizes_[page.low] = std::move(previous_sizes[page.low]);
-    if (size.high != page.high || !changed.ListCovered(page).empty()) {
-      size = {page.high, ListEntryStarts(page, list_entries()).size()};
-    }
+    if (!held.size) held.size = ListEntryStarts(page, list_entries()).size();
+    const std::size_t size = *held.size;
     const std::size_t capacity =
-        ComputePageCapacity(context_.membership.page_bounds().size(), size.start_count);
-    if (size.start_count > capacity) SplitPage(page, list_entries(), capacity / 2);
-    if (size.start_count > std::max<std::size_t>(1, capacity / 8) || page.low.empty()) continue;
+        ComputePageCapacity(context_.membership.page_bounds().size(), size);
+    if (size > capacity) SplitPage(page, list_entries(), capacity / 2);
+    if (size > std::max<std::size_t>(1, capacity / 8) || page.low.empty()) continue;
     const TimePoint since = previous.try_emplace(page.low, now).first->second;
     underfull_since_.emplace(page.low, since);
     if (now - since >= kMergeDelay) MergePage(page, list_entries());

@@ -22,11 +22,6 @@ class PageResizer {
   void ResizePages();
 
  private:
-  struct PageSize {
-    std::string high;
-    std::size_t start_count = 0;
-  };
-
   bool CanResize(const KeyRange& page) const;
   void SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors,
                  std::size_t starts_per_part);
@@ -38,8 +33,7 @@ class PageResizer {
 
   IndexContext& context_;
   PageStore& store_;
-  // All by the page's low bound.
-  std::map<std::string, PageSize> sizes_;  // Only a page that has changed is counted again.
+  // Both by the page's low bound.
   std::map<std::string, TimePoint> underfull_since_;
   std::set<std::string> changing_pages_;
 };

@@ -16,9 +16,7 @@ std::size_t ComputeEntryLimit(const BucketHost& buckets) {
 }  // namespace
 
 PageStore::PageStore(IndexContext& context)
-    : context_(context),
-      entries_(ComputeEntryLimit(context.buckets)),
-      retention_(2 * ComputeEntryLimit(context.buckets)) {
+    : context_(context), entries_(ComputeEntryLimit(context.buckets)) {
   context_.transport.SetHandler(MessageType::kFetchPage,
                                 [this](const Incoming& incoming) { HandleFetch(incoming); });
 }
@@ -26,8 +24,7 @@ PageStore::PageStore(IndexContext& context)
 void PageStore::Insert(std::span<const BucketDescriptor> descriptors) {
   for (const BucketDescriptor& descriptor : descriptors) {
     entries_.Insert(descriptor);
-    changed_ranges_.Add(descriptor.range);
-    RetainRange(descriptor.range);
+    retained_ranges_.back().Add(descriptor.range);
   }
 }
 
@@ -57,30 +54,58 @@ void PageStore::HandleFetch(const Incoming& incoming) const {
   context_.transport.Reply(incoming.reply_token, reply, {});
 }
 
-std::vector<KeyRange> PageStore::ListHeldPages() const {
-  std::vector<KeyRange> pages;
+void PageStore::StartPeriod() {
+  for (const KeyRange& range : retained_ranges_.back().ListCovered(KeyRange::All())) {
+    for (const KeyRange& page : context_.pages.ListPages(range)) {
+      if (!context_.pages.IsHeldLocally(page)) continue;
+      HeldPage& held = held_pages_[page.low];
+      // The page may have been split, and its upper part is then no longer held.
+      if (page.high < held.range.high) retained_ranges_.back().Add({page.high, held.range.high});
+      held = DescribePage(page);
+    }
+  }
+  if (std::exchange(listed_version_, context_.pages.version()) != context_.pages.version()) {
+    RebuildHeldPages();
+  }
+  if (retained_ranges_.size() > kRetentionPeriodCount) DropExpiredEntries();
+  retained_ranges_.emplace_back();
+}
+
+void PageStore::RebuildHeldPages() {
+  HeldPages previous = std::exchange(held_pages_, {});
   KeyRange remaining = KeyRange::All();
   while (const auto* first = entries_.FindFirst(remaining.low, remaining.high, false)) {
-    KeyRange page = context_.pages.FindPage(first->range.Intersect(remaining));
+    const KeyRange page = context_.pages.FindPage(first->range.Intersect(remaining));
     remaining.low = page.high;
-    if (context_.pages.IsHeldLocally(page)) pages.push_back(std::move(page));
+    if (!context_.pages.IsHeldLocally(page)) continue;
+    HeldPage& held =
+        held_pages_.emplace_hint(held_pages_.end(), page.low, DescribePage(page))->second;
+    const auto earlier = previous.find(page.low);
+    if (earlier == previous.end() || earlier->second.range != page) continue;
+    held.size = earlier->second.size;
+    previous.erase(earlier);
   }
-  return pages;
+  for (const auto& [low, page] : previous) retained_ranges_.back().Add(page.range);
 }
 
-void PageStore::StartPeriod() {
-  ++period_;
-  for (const KeyRange& page : ListHeldPages()) RetainRange(page);
-  for (const BucketDescriptor& retained : retention_.List(KeyRange::All(), SIZE_MAX)) {
-    if (retained.epoch >= Epoch{period_}) continue;
-    entries_.Erase(retained.range);
-    changed_ranges_.Add(retained.range);
-    retention_.Erase(retained.range);
-  }
+PageStore::HeldPage PageStore::DescribePage(const KeyRange& page) const {
+  return {page, context_.pages.GetHolders(page).front() == context_.membership.self().peer.id};
 }
 
-void PageStore::RetainRange(const KeyRange& range) {
-  retention_.Insert({range, Epoch{period_ + kRetentionPeriodCount}});
+void PageStore::DropExpiredEntries() {
+  CoverageSet expired;
+  for (const KeyRange& range : retained_ranges_.front().ListCovered(KeyRange::All())) {
+    for (const KeyRange& page : context_.pages.ListPages(range)) {
+      if (!context_.pages.IsHeldLocally(page)) expired.Add(page.Intersect(range));
+    }
+  }
+  retained_ranges_.pop_front();
+  for (const CoverageSet& later : retained_ranges_) {
+    for (const KeyRange& range : expired.ListCovered(KeyRange::All())) {
+      for (const KeyRange& kept : later.ListCovered(range)) expired.Remove(kept);
+    }
+  }
+  for (const KeyRange& range : expired.ListCovered(KeyRange::All())) entries_.Erase(range);
 }
 
 }  // namespace rpstore

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <cstdint>
+#include <deque>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "index/index_context.h"
@@ -19,6 +21,14 @@ namespace rpstore {
 // sender's page bounds are older or newer than this node's.
 class PageStore {
  public:
+  struct HeldPage {
+    KeyRange range;
+    bool is_first_holder = false;
+    // The PageResizer's measure of the entries. It is reset when they change.
+    std::optional<std::size_t> size;
+  };
+  using HeldPages = std::map<std::string, HeldPage>;
+
   explicit PageStore(IndexContext& context);
 
   const Image& entries() const { return entries_; }
@@ -26,22 +36,24 @@ class PageStore {
   // Inserts the entries that `holder` has of `page`, and then runs `done`, also after a failure.
   // Concurrent calls for one page share a request.
   void FetchPage(const KeyRange& page, NodeId holder, Task done);
-  // Returns the pages that this node holds and has entries of, in ascending order.
-  std::vector<KeyRange> ListHeldPages() const;
-  // Returns the ranges whose entries may have changed since the previous call.
-  CoverageSet TakeChangedRanges() { return std::exchange(changed_ranges_, {}); }
-  // Drops the entries whose retention has ended.
+  // Updates held_pages(), and drops the entries whose retention has ended. Unless a bound or a node
+  // has changed, it visits only the pages that have received entries.
   void StartPeriod();
+  // The pages that this node held and had entries of at the start of the period, by low bound.
+  HeldPages& held_pages() { return held_pages_; }
 
  private:
-  void RetainRange(const KeyRange& range);
+  void RebuildHeldPages();
+  HeldPage DescribePage(const KeyRange& page) const;
+  void DropExpiredEntries();
   void HandleFetch(const Incoming& incoming) const;
 
   IndexContext& context_;
   Image entries_;
-  Image retention_;  // Each epoch is the last period in which the range is kept.
-  CoverageSet changed_ranges_;
-  std::uint64_t period_ = 0;
+  HeldPages held_pages_;
+  std::uint64_t listed_version_ = 0;  // Of the PageDirectory.
+  // For each period, oldest first, the ranges that were received or ceased to be held.
+  std::deque<CoverageSet> retained_ranges_{1};
   std::map<std::string, std::vector<Task>> fetch_waiters_;  // By the page's low bound.
 };
 
