@@ -40,6 +40,12 @@ std::size_t EstimateReadBytes(const ScanResult& result) {
 
 std::size_t EstimateReadBytes(const RecordBatch& batch) { return EstimateReadBytes(batch.result); }
 
+std::size_t EstimateReadBytes(const QueryResult& result) {
+  std::size_t size_bytes = 0;
+  for (const ColumnBatch& batch : result.batches) size_bytes += batch.buffer_bytes;
+  return size_bytes;
+}
+
 template <typename T>
 std::size_t EstimateReadBytes(const Result<T>& result) {
   return result ? EstimateReadBytes(*result) : 0;
@@ -217,6 +223,7 @@ void BindCallQueue(py::module_& module) {
       .def("write", &StartWrite)
       .def("get", &StartCall<&Client::GetAsync, string>)
       .def("locate", &StartCall<&Client::LocateAsync, string>)
+      .def("query", &StartCall<&Client::QueryAsync, QueryOptions>)
       .def("scan", &StartScan)
       .def("scan_page", &StartScanPage);
 }

@@ -100,6 +100,10 @@ py::object ConvertOutcome(Result<ScanResult> result) {
   return records;
 }
 
+py::object ConvertOutcome(Result<QueryResult> result) {
+  return py::cast(GetValueOrRaise(std::move(result)));
+}
+
 py::object ConvertOutcome(Result<Location> result) {
   const Location location = GetValueOrRaise(std::move(result));
   const py::object high = location.high ? py::object(py::bytes(*location.high)) : py::none();

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "rpstore/query.h"
 #include "rpstore/types.h"
 
 namespace rpstore {
@@ -57,6 +58,7 @@ pybind11::object ConvertOutcome(const Status& status);
 pybind11::object ConvertOutcome(const std::vector<Status>& statuses);
 pybind11::object ConvertOutcome(Result<std::string> value);
 pybind11::object ConvertOutcome(Result<ScanResult> result);
+pybind11::object ConvertOutcome(Result<QueryResult> result);
 pybind11::object ConvertOutcome(Result<Location> result);
 pybind11::object ConvertOutcome(RecordBatch batch);
 // Returns the options that scan the rest, or None.

@@ -7,6 +7,7 @@
 #include "call_queue.h"
 #include "conversions.h"
 #include "gil.h"
+#include "query_bindings.h"
 #include "rpstore/client.h"
 #include "runtime/tls/openssl_guard.h"
 
@@ -93,6 +94,7 @@ void BindClient(py::module_& module) {
              OptionalMicroseconds until) {
             return MakeRouteOptions(RouteInterval{std::move(from), std::move(to)}, since, until);
           })
+      .def_readwrite("where", &ScanOptions::where)
       .def_readwrite("limit", &ScanOptions::limit)
       .def_readwrite("reverse", &ScanOptions::reverse);
   py::class_<Client, ClientHandle>(module, "Client")
@@ -103,6 +105,7 @@ void BindClient(py::module_& module) {
       .def("erase_range", BindCall(&Client::EraseRange))
       .def("write", &WriteBatch)
       .def("scan", BindCall(&Client::Scan))
+      .def("query", BindCall(&Client::Query))
       .def("scan_page", &FetchScanPage)
       .def("get_stats", &GetStats)
       .def("get", BindCall(&Client::Get))
@@ -131,6 +134,7 @@ PYBIND11_MODULE(_native, module) {
   // The module `ssl` may have used OpenSSL already, and daemon threads leave their clients open.
   rpstore::StopOpenSslAtExit();
   rpstore::BindClient(module);
+  rpstore::BindQueryTypes(module);
   rpstore::BindCallQueue(module);
   rpstore::BindKeyCodec(module);
 }

@@ -7,10 +7,11 @@ from rpstore.errors import (
     OutcomeUnknownError, OverloadedError, PermissionDeniedError, RefusedError, UnavailableError,
 )
 from rpstore.key_codec import DecodedKey, compute_default_id, decode_key, encode_key
+from rpstore.query import Condition, Table
 
 __all__ = [
-    "AlreadyExistsError", "AsyncClient", "Client", "DecodedKey", "DiskFullError", "Error",
-    "InvalidArgumentError", "Location", "Mutation", "NotFoundError", "OutcomeUnknownError",
-    "OverloadedError", "PermissionDeniedError", "Record", "RefusedError", "RouteInterval",
+    "AlreadyExistsError", "AsyncClient", "Client", "Condition", "DecodedKey", "DiskFullError",
+    "Error", "InvalidArgumentError", "Location", "Mutation", "NotFoundError", "OutcomeUnknownError",
+    "OverloadedError", "PermissionDeniedError", "Record", "RefusedError", "RouteInterval", "Table",
     "UnavailableError", "compute_default_id", "decode_key", "encode_key",
 ]

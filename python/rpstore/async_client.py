@@ -3,16 +3,18 @@
 import asyncio
 import itertools
 from collections.abc import AsyncIterator, Callable, Iterable
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import Any, NamedTuple, cast
 
 from rpstore import _native
 from rpstore._arguments import call_native
 from rpstore._native import CallQueue, RecordBatch
 from rpstore.client import (
-    BaseClient, Data, Location, Mutation, Record, Routes, build_route_options, build_scan_options,
+    BaseClient, Data, Location, Mutation, Names, Record, Routes, build_query_options,
+    build_route_options, build_scan_options, select_range,
 )
 from rpstore.errors import Error
+from rpstore.query import Table, Where
 
 
 class _Call(NamedTuple):
@@ -97,36 +99,51 @@ class AsyncClient(BaseClient):
 
     async def scan(
         self, start: Data = b"", end: Data | None = None, *,
-        prefix: Data | None = None, limit: int | None = None, reverse: bool = False,
+        prefix: Data | None = None, where: Where = (), limit: int | None = None,
+        reverse: bool = False,
     ) -> list[Record]:
-        options = build_scan_options(start, end, prefix, limit, reverse)
+        options = build_scan_options(start, end, prefix, where, limit, reverse)
         return cast(list[Record], await self._run_call(CallQueue.scan, options, self._timeout))
 
     def scan_stream(
         self, start: Data = b"", end: Data | None = None, *,
-        prefix: Data | None = None, limit: int | None = None, reverse: bool = False,
+        prefix: Data | None = None, where: Where = (), limit: int | None = None,
+        reverse: bool = False,
     ) -> AsyncIterator[Record]:
-        return self._stream_records(lambda: build_scan_options(start, end, prefix, limit, reverse))
+        return self._stream_records(
+            lambda: build_scan_options(start, end, prefix, where, limit, reverse))
 
     async def scan_route(
         self, route: str, since: datetime | None = None, until: datetime | None = None, *,
-        limit: int | None = None, reverse: bool = False,
+        where: Where = (), limit: int | None = None, reverse: bool = False,
     ) -> list[Record]:
-        return await self.scan_routes([route], since, until, limit=limit, reverse=reverse)
+        return await self.scan_routes(
+            [route], since, until, where=where, limit=limit, reverse=reverse)
 
     async def scan_routes(
         self, routes: Routes, since: datetime | None = None, until: datetime | None = None, *,
-        limit: int | None = None, reverse: bool = False,
+        where: Where = (), limit: int | None = None, reverse: bool = False,
     ) -> list[Record]:
-        options = build_route_options(routes, since, until, limit, reverse)
+        options = build_route_options(routes, since, until, where, limit, reverse)
         return cast(list[Record], await self._run_call(CallQueue.scan, options, self._timeout))
 
     def scan_routes_stream(
         self, routes: Routes, since: datetime | None = None, until: datetime | None = None, *,
-        limit: int | None = None, reverse: bool = False,
+        where: Where = (), limit: int | None = None, reverse: bool = False,
     ) -> AsyncIterator[Record]:
         return self._stream_records(
-            lambda: build_route_options(routes, since, until, limit, reverse))
+            lambda: build_route_options(routes, since, until, where, limit, reverse))
+
+    async def query(
+        self, routes: Routes | None = None, since: datetime | None = None,
+        until: datetime | None = None, *, start: Data = b"", end: Data | None = None,
+        prefix: Data | None = None, where: Where = (), columns: Names = (), group_by: Names = (),
+        interval: timedelta | None = None, time_zone: str = "UTC", limit: int | None = None,
+        reverse: bool = False,
+    ) -> Table:
+        scan = select_range(routes, since, until, start, end, prefix, where, limit, reverse)
+        options = build_query_options(scan, columns, group_by, interval, time_zone)
+        return Table(await self._run_call(CallQueue.query, options), time_zone)
 
     async def locate(self, key: Data) -> Location:
         return Location(*await self._run_call(CallQueue.locate, key))

@@ -12,8 +12,10 @@ from rpstore import _native
 from rpstore._arguments import call_native
 from rpstore.errors import Error, InvalidArgumentError
 from rpstore.key_codec import convert_to_microseconds
+from rpstore.query import Table, Where, convert_conditions
 
 Data = bytes | str
+Names = str | Iterable[str]
 Record = tuple[bytes, bytes]
 
 _MAX_TIMEOUT_S = 30 * 24 * 3600  # The C++ client shortens a longer timeout to this.
@@ -157,38 +159,60 @@ class Client(BaseClient):
 
     def scan(
         self, start: Data = b"", end: Data | None = None, *,
-        prefix: Data | None = None, limit: int | None = None, reverse: bool = False,
+        prefix: Data | None = None, where: Where = (), limit: int | None = None,
+        reverse: bool = False,
     ) -> list[Record]:
         """Returns every (key, value) in [start, end), or with `prefix`, in key order."""
-        return self._get_handle().scan(build_scan_options(start, end, prefix, limit, reverse))
+        return self._get_handle().scan(
+            build_scan_options(start, end, prefix, where, limit, reverse))
 
     def scan_stream(
         self, start: Data = b"", end: Data | None = None, *,
-        prefix: Data | None = None, limit: int | None = None, reverse: bool = False,
+        prefix: Data | None = None, where: Where = (), limit: int | None = None,
+        reverse: bool = False,
     ) -> Iterator[Record]:
         """Like `scan`, in bounded memory. The iterator raises if the scan is incomplete."""
-        yield from self._stream_records(build_scan_options(start, end, prefix, limit, reverse))
+        yield from self._stream_records(
+            build_scan_options(start, end, prefix, where, limit, reverse))
 
     def scan_route(
         self, route: str, since: datetime | None = None, until: datetime | None = None, *,
-        limit: int | None = None, reverse: bool = False,
+        where: Where = (), limit: int | None = None, reverse: bool = False,
     ) -> list[Record]:
         """Returns the records of `route` with a time in [since, until). None is unbounded."""
-        return self.scan_routes([route], since, until, limit=limit, reverse=reverse)
+        return self.scan_routes([route], since, until, where=where, limit=limit, reverse=reverse)
 
     def scan_routes(
         self, routes: Routes, since: datetime | None = None, until: datetime | None = None, *,
-        limit: int | None = None, reverse: bool = False,
+        where: Where = (), limit: int | None = None, reverse: bool = False,
     ) -> list[Record]:
         """Like `scan_route`, for a list or an interval of routes. The result is in key order."""
-        return self._get_handle().scan(build_route_options(routes, since, until, limit, reverse))
+        return self._get_handle().scan(
+            build_route_options(routes, since, until, where, limit, reverse))
 
     def scan_routes_stream(
         self, routes: Routes, since: datetime | None = None, until: datetime | None = None, *,
-        limit: int | None = None, reverse: bool = False,
+        where: Where = (), limit: int | None = None, reverse: bool = False,
     ) -> Iterator[Record]:
         """Like `scan_routes`, in bounded memory. The iterator raises if the scan is incomplete."""
-        yield from self._stream_records(build_route_options(routes, since, until, limit, reverse))
+        yield from self._stream_records(
+            build_route_options(routes, since, until, where, limit, reverse))
+
+    def query(
+        self, routes: Routes | None = None, since: datetime | None = None,
+        until: datetime | None = None, *, start: Data = b"", end: Data | None = None,
+        prefix: Data | None = None, where: Where = (), columns: Names = (), group_by: Names = (),
+        interval: timedelta | None = None, time_zone: str = "UTC", limit: int | None = None,
+        reverse: bool = False,
+    ) -> Table:
+        """Returns typed columns for `routes` and times, or for `start` and `end`, or `prefix`.
+
+        The default is all columns. With `group_by` or `interval`, it counts the records of each
+        group instead. A single route or column may be given as a str.
+        """
+        scan = select_range(routes, since, until, start, end, prefix, where, limit, reverse)
+        options = build_query_options(scan, columns, group_by, interval, time_zone)
+        return Table(self._get_handle().query(options), time_zone)
 
     def locate(self, key: Data) -> Location:
         """Returns the bucket that contains `key`."""
@@ -201,7 +225,8 @@ class Client(BaseClient):
 
 
 def build_scan_options(
-    start: Data, end: Data | None, prefix: Data | None, limit: int | None, reverse: bool
+    start: Data, end: Data | None, prefix: Data | None, where: Where, limit: int | None,
+    reverse: bool,
 ) -> _native.ScanOptions:
     if prefix is None:
         options = call_native(_native.ScanOptions, start, end)
@@ -209,11 +234,12 @@ def build_scan_options(
         raise InvalidArgumentError("prefix cannot be combined with start or end")
     else:
         options = call_native(_native.ScanOptions.for_prefix, prefix)
-    return _set_limit_and_order(options, limit, reverse)
+    return _set_common_options(options, where, limit, reverse)
 
 
 def build_route_options(
-    routes: Routes, since: datetime | None, until: datetime | None, limit: int | None, reverse: bool
+    routes: Routes, since: datetime | None, until: datetime | None, where: Where,
+    limit: int | None, reverse: bool,
 ) -> _native.ScanOptions:
     times_us = [None if time is None else convert_to_microseconds(time) for time in (since, until)]
     if isinstance(routes, RouteInterval):
@@ -223,14 +249,41 @@ def build_route_options(
         raise TypeError(f"routes is the single string {routes!r}; pass a list or a RouteInterval")
     else:
         options = call_native(_native.ScanOptions.for_routes, list(routes), *times_us)
-    return _set_limit_and_order(options, limit, reverse)
+    return _set_common_options(options, where, limit, reverse)
 
 
-def _set_limit_and_order(
-    options: _native.ScanOptions, limit: int | None, reverse: bool
+def select_range(
+    routes: Routes | None, since: datetime | None, until: datetime | None, start: Data,
+    end: Data | None, prefix: Data | None, where: Where, limit: int | None, reverse: bool,
+) -> _native.ScanOptions:
+    if routes is None:
+        if since is not None or until is not None:
+            raise InvalidArgumentError("since and until require routes")
+        return build_scan_options(start, end, prefix, where, limit, reverse)
+    if start or end is not None or prefix is not None:
+        raise InvalidArgumentError("routes cannot be combined with start, end or prefix")
+    return build_route_options(
+        [routes] if isinstance(routes, str) else routes, since, until, where, limit, reverse)
+
+
+def build_query_options(
+    scan: _native.ScanOptions, columns: Names, group_by: Names, interval: timedelta | None,
+    time_zone: str,
+) -> _native.QueryOptions:
+    interval_us = None
+    if interval is not None:
+        interval_us = max(0, min(interval // timedelta(microseconds=1), sys.maxsize))
+    name_lists = [[names] if isinstance(names, str) else list(names)
+                  for names in (columns, group_by)]
+    return call_native(_native.QueryOptions, scan, *name_lists, interval_us, time_zone)
+
+
+def _set_common_options(
+    options: _native.ScanOptions, where: Where, limit: int | None, reverse: bool
 ) -> _native.ScanOptions:
     if limit is not None and limit < 0:
         raise InvalidArgumentError(f"limit {limit} is negative")
     options.limit = None if limit is None else min(limit, sys.maxsize)
     options.reverse = reverse
+    options.where = convert_conditions(where)
     return options

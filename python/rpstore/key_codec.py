@@ -4,7 +4,7 @@ Those of one route are contiguous and sort by time and id. Routes sort as their 
 "/", so "R17-B" precedes "R17". Select several routes with `scan_routes`, not with key bounds.
 """
 
-from datetime import datetime, timedelta, timezone
+from datetime import datetime, timedelta, timezone, tzinfo
 from typing import NamedTuple
 
 from rpstore import _native
@@ -28,6 +28,15 @@ def convert_to_microseconds(time: datetime) -> int:
             f"time {time.isoformat()} has no time zone; set tzinfo or call astimezone()"
         )
     return (time - _UNIX_EPOCH) // _MICROSECOND
+
+
+def convert_from_microseconds(time_us: int, zone: tzinfo = timezone.utc) -> datetime:
+    """Raises InvalidArgumentError outside the years 1 to 9999, which datetime cannot represent."""
+    try:
+        return (_UNIX_EPOCH + time_us * _MICROSECOND).astimezone(zone)
+    except OverflowError as error:
+        raise InvalidArgumentError(
+            f"the time {time_us} microseconds after 1970 has no datetime: {error}") from error
 
 
 def encode_key(route: str, time: datetime, record_id: str) -> bytes:

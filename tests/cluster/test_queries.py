@@ -1,5 +1,6 @@
 """Conditions, columns and groups through the command line, HTTP and Python."""
 
+import asyncio
 import csv
 import io
 import json
@@ -9,6 +10,7 @@ from urllib.parse import parse_qsl
 
 import pytest
 
+from arrow_reader import read_arrow_stream
 from record_files import import_records
 from test_http import send_request
 
@@ -43,7 +45,8 @@ def count_groups(rows):
 def parcels(shared_cluster):
     import_records(shared_cluster, [
         {"key": f"{row['route']}/{row['time']:%FT%T.%f}Z/{row['id']}",
-         "value": json.dumps({name: cell for name, cell in list(row.items())[3:] if cell is not None})}
+         "value": json.dumps({name: cell for name, cell in list(row.items())[3:]
+                              if cell is not None})}
         for row in ROWS])
     return shared_cluster
 
@@ -128,3 +131,63 @@ def test_http_pages_keep_their_conditions(parcels):
         _, page = send_request(parcels.nodes[1], "GET", "/v1/records", parse_qsl(page["next"]))
         rows += page["rows"]
     assert rows == [[row["id"], row["grams"]] for row in MATCHES]
+
+
+def test_python_query_is_an_arrow_stream(parcels, rpstore):
+    with rpstore.Client(parcels.seeds) as client:
+        table = client.query(["R17", "R18"], time_zone="Europe/Oslo")
+        client.put(b"binary/\xff", "text")
+        binary_table = client.query(prefix="binary/")
+        empty_table = client.query("R99", columns=["time", "depot"])
+    assert len(table) == len(ROWS) and table.to_pylist() == ROWS
+    assert table.to_pydict()["time"][0].hour == 7
+    table.__arrow_c_stream__()  # Never consumed.
+    capsule = table.__arrow_c_stream__()
+    del table
+    assert read_arrow_stream(capsule) == (
+        {"route": "u", "time": "tsu:Europe/Oslo", "id": "u", "event": "u", "grams": "l",
+         "depot": "u", "length": "g", "held": "b"}, ROWS)
+    assert read_arrow_stream(binary_table.__arrow_c_stream__()) == (
+        {"key": "z", "value": "u"}, [{"key": b"binary/\xff", "value": "text"}])
+    assert read_arrow_stream(empty_table.__arrow_c_stream__()) == (
+        {"time": "tsu:UTC", "depot": "u"}, [])
+
+
+def test_python_filters_and_groups(parcels, rpstore):
+    routes = rpstore.RouteInterval("R17", "R19")
+    conditions = [rpstore.Condition("event", "=", ["damaged", "lost"]),
+                  rpstore.Condition("grams", ">=", 1000), rpstore.Condition("time", ">=", START)]
+    with rpstore.Client(parcels.seeds) as client:
+        for records in (client.scan_routes(routes, where=WHERE),
+                        client.scan_stream(prefix="R1", where=conditions)):
+            assert [rpstore.decode_key(key).record_id for key, _ in records] == [
+                row["id"] for row in MATCHES]
+        table = client.query(routes, where=rpstore.Condition("held", "=", True), columns="id")
+        assert table.to_pydict() == {"id": ["P11997"]}
+        table = client.query(routes, group_by="depot", interval=timedelta(minutes=15))
+        assert table.to_pylist() == count_groups(ROWS)
+        for arguments in ({"where": "grams"}, {"where": rpstore.Condition("a", "~", 1)},
+                          {"where": rpstore.Condition("a", "<", float("nan"))}, {"prefix": "R"},
+                          {"interval": timedelta(0)}, {"time_zone": "../UTC"},
+                          {"columns": "id", "group_by": "depot"}, {"columns": ["\ud800"]}):
+            with pytest.raises(rpstore.InvalidArgumentError):
+                client.query("R17", **arguments)
+
+
+def test_python_asyncio_runs_queries_concurrently(parcels, rpstore):
+    async def run_queries():
+        async with rpstore.AsyncClient(parcels.seeds) as client:
+            with pytest.raises(rpstore.InvalidArgumentError, match="is repeated"):
+                await client.query("R17", columns=["id", "id"])
+            cancelled = asyncio.create_task(client.query(prefix="R1"))
+            await asyncio.sleep(0)
+            cancelled.cancel()
+            records = [record async for record in client.scan_stream(prefix="R1", where=WHERE)]
+            return records, await asyncio.gather(
+                client.query(prefix="R1", where=WHERE, group_by="depot",
+                             interval=timedelta(minutes=15)),
+                *(client.query(["R17", "R18"]) for _ in range(8)))
+
+    records, (groups, *tables) = asyncio.run(run_queries())
+    assert len(records) == len(MATCHES) and groups.to_pylist() == count_groups(MATCHES)
+    assert all(table.to_pylist() == ROWS for table in tables)
