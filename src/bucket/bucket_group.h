@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bucket/bucket.pb.h"
+#include "bucket/removal.h"
 #include "group/replica.h"
 #include "protocol/client.pb.h"
 #include "routing/descriptor.h"
@@ -78,6 +79,9 @@ struct PinnedInterval {
   KeyRange range;
   std::shared_ptr<RangeSnapshot> snapshot;
   SlotMask slots;  // The snapshot has all records of these slots, and no other.
+  // Only from PinWindow. No later change of these keys has an earlier time than `commit_time`.
+  CommitTime commit_time = 0;
+  std::vector<Removal> removals;
 };
 
 // One replica's view of an RP* server: the buckets that its group owns. Confined to the event
@@ -123,6 +127,7 @@ class BucketGroup {
                                     Callback<Result<std::uint64_t>> done) const = 0;
   virtual RetentionState GetRetention() const = 0;
   virtual ClusterVersion GetClusterVersion() const = 0;  // The logged one.
+  virtual CommitTime GetCommitTime() const = 0;          // The logged clock.
   virtual GroupCounters GetCounters() const = 0;
   virtual std::uint64_t GetDiskBytes() const = 0;
   virtual std::uint64_t GetUnflushedBytes() const = 0;  // See RecordStore.
@@ -144,6 +149,10 @@ class BucketGroup {
   // Passes a read barrier, then pins the owned parts of `intervals` (ascending and disjoint).
   virtual void PinIntervals(std::vector<KeyRange> intervals, const BarrierOptions& options,
                             Callback<Result<std::vector<PinnedInterval>>> done) = 0;
+  // The same for a change window. Lists the removals from its `min_commit_time` on.
+  virtual void PinWindow(std::vector<KeyRange> intervals, const BarrierOptions& options,
+                         const wire::WindowRequest& window,
+                         Callback<Result<std::vector<PinnedInterval>>> done) = 0;
   virtual void ScrubRange(const KeyRange& range) = 0;
   virtual std::shared_ptr<RangePurge> StartPurge(const KeyRange& range) = 0;  // See RecordStore.
 
@@ -166,8 +175,9 @@ class BucketGroup {
   }
   // Logs Retired if the group owns nothing and has no open handoff. It then refuses every offer.
   virtual void Retire(Callback<Status> done) = 0;
+  // `highest_clock` is that of the groups whose claims `resolution` reflects.
   virtual void ResolveOwnership(const wire::OwnershipResolution& resolution,
-                                Callback<Status> done) = 0;
+                                CommitTime highest_clock, Callback<Status> done) = 0;
   // Makes this leader refuse the changes of every other round of `rpstore repair`. When `done`
   // receives ok, those that it had accepted are applied.
   virtual void RegisterRepair(std::uint64_t repair_id, Callback<Status> done) = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "bucket/bucket_state_machine.h"
 #include "bucket/state/recovery_commands.h"
 #include "routing/wire_conversion.h"
@@ -37,6 +38,9 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
         MessageType::kReadClock, context_.guard.Wrap([this](const Incoming& incoming) {
           context_.transport.Reply(incoming.reply_token, GroupClock::ReadLocal(context_), {});
         }));
+    transport.SetHandler(
+        MessageType::kAdvanceClock,
+        context_.guard.Wrap([this](const Incoming& incoming) { HandleClockRequest(incoming); }));
     membership.AddListener(context_.guard.Wrap([this](MembershipChange change) {
       for (BucketStateMachine* state_machine : state_machines_) {
         Leader* leader = state_machine->leader();
@@ -171,6 +175,20 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
       ToWire(state_machine->replica().GetRoute(), *reply.mutable_route());
     }
     context_.transport.Reply(token, reply, {});
+  }
+
+  void HandleClockRequest(const Incoming& incoming) {
+    auto send_reply = [this, token = incoming.reply_token](const Result<CommitTime>& time) {
+      if (!time) return context_.transport.ReplyError(token, time.error());
+      wire::AdvanceClockReply reply;
+      reply.set_commit_time(*time);
+      context_.transport.Reply(token, reply, {});
+    };
+    wire::AdvanceClockRequest request;
+    BucketStateMachine* group =
+        incoming.ParseBody(request) ? FindGroup(GroupId{request.group()}) : nullptr;
+    group != nullptr ? group->AdvanceClock(send_reply)
+                     : send_reply(MakeError(MakeNotLeaderStatus(GroupId{request.group()})));
   }
 
   // The requester's link to the leader may be down. A recipient that forwards the request again is

@@ -39,6 +39,11 @@ BucketStateMachine::BucketStateMachine(HostContext& host, StateMachineRegistry& 
 
 BucketStateMachine::~BucketStateMachine() { registry_.RemoveOpened(*this); }
 
+void BucketStateMachine::AdvanceClock(Callback<Result<CommitTime>> done) {
+  if (!leader_) return done(MakeError(MakeNotLeaderStatus(state_.group)));
+  leader_->clock_logger().AdvanceClock(std::move(done));
+}
+
 void BucketStateMachine::Open(const std::string& directory, const std::string& manifest,
                               Callback<Result<Checkpoint>> done) {
   const Result<std::string> store_manifest = DecodeState(manifest, state_);
@@ -92,6 +97,7 @@ std::vector<KeyRange> BucketStateMachine::ListStoredRanges() const {
 
 StateMachine::ApplyResult BucketStateMachine::Apply(LogPosition position, const Slice& command) {
   host_.disk_space.AddWrittenBytes(command.size());
+  state_.store->SetCommitTime(state_.commit_time);
   return IsWriteEntry(command) ? ApplyWrites(position, command)
                                : ApplyControlCommand(position, command);
 }
@@ -308,14 +314,19 @@ void BucketStateMachine::Retire(Callback<Status> done) {
 }
 
 void BucketStateMachine::ResolveOwnership(const wire::OwnershipResolution& resolution,
-                                          Callback<Status> done) {
+                                          CommitTime highest_clock, Callback<Status> done) {
+  if (!leader_) return done(MakeNotLeaderStatus(state_.group));
   wire::BucketCommand command;
   *command.mutable_resolution() = resolution;
-  Propose(command, std::move(done));
+  command.set_recovery_time(highest_clock);
+  leader_->ProposeRecoveryStep(std::move(command), std::move(done));
 }
 
 void BucketStateMachine::RegisterRepair(std::uint64_t repair_id, Callback<Status> done) {
-  if (leader_) leader_->set_repair_id(repair_id);
+  if (leader_) {
+    leader_->set_repair_id(repair_id);
+    leader_->clock_logger().SampleMemberClocks();
+  }
   wire::BucketCommand command;
   command.set_repair_id(repair_id);
   Propose(command, std::move(done));

@@ -8,6 +8,7 @@
 #include "bucket/read_gate.h"
 #include "bucket/state/write_applier.h"
 #include "bucket/state_hasher.h"
+#include "bucket/window_gate.h"
 
 namespace rpstore::bucket {
 
@@ -32,6 +33,9 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   const GroupState& state() const { return state_; }
   // Null unless this replica leads.
   Leader* leader() { return leader_.get(); }
+
+  // See ClockLogger::AdvanceClock. Fails inline unless this replica leads.
+  void AdvanceClock(Callback<Result<CommitTime>> done);
 
   // StateMachine.
   void Open(const std::string& directory, const std::string& manifest,
@@ -75,6 +79,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   }
   RetentionState GetRetention() const override { return state_.retention; }
   ClusterVersion GetClusterVersion() const override { return state_.cluster_version; }
+  CommitTime GetCommitTime() const override { return state_.commit_time; }
   GroupCounters GetCounters() const override { return state_.counters; }
   std::uint64_t GetDiskBytes() const override { return state_.store->GetDiskBytes(); }
   std::uint64_t GetUnflushedBytes() const override { return state_.store->GetUnflushedBytes(); }
@@ -91,6 +96,11 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   }
   void PinIntervals(std::vector<KeyRange> intervals, const BarrierOptions& options,
                     Callback<Result<std::vector<PinnedInterval>>> done) override;
+  void PinWindow(std::vector<KeyRange> intervals, const BarrierOptions& options,
+                 const wire::WindowRequest& window,
+                 Callback<Result<std::vector<PinnedInterval>>> done) override {
+    window_gate_.PinWindow(std::move(intervals), options, window, std::move(done));
+  }
   void ScrubRange(const KeyRange& range) override { state_.store->ScrubRange(range); }
   std::shared_ptr<RangePurge> StartPurge(const KeyRange& range) override {
     return state_.store->StartPurge(range);
@@ -101,7 +111,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   using BucketGroup::HandOff;
   void HandOff(KeyRange range, SlotMask slots, GroupRoute target, Callback<Status> done) override;
   void Retire(Callback<Status> done) override;
-  void ResolveOwnership(const wire::OwnershipResolution& resolution,
+  void ResolveOwnership(const wire::OwnershipResolution& resolution, CommitTime highest_clock,
                         Callback<Status> done) override;
   void RegisterRepair(std::uint64_t repair_id, Callback<Status> done) override;
   std::uint64_t GetRepairId() const override { return leader_ ? leader_->repair_id() : 0; }
@@ -125,6 +135,8 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   GroupState state_;
   WriteApplier write_applier_{host_.runtime, state_, *this};
   ReadGate read_gate_{host_, replica_, state_};
+  WindowGate window_gate_{host_, replica_, state_, read_gate_,
+                          [this](auto done) { AdvanceClock(std::move(done)); }};
   std::deque<std::pair<std::uint64_t, std::unique_ptr<StateHasher>>> hashers_;  // By hash id.
   std::unique_ptr<Leader> leader_;
   std::uint64_t obsolete_bytes_after_checkpoint_ = 0;

@@ -78,6 +78,7 @@ void DescribeData(const BucketGroup& group, wire::ReplicaReport& report) {
   report.set_ingested_bytes(counters.ingested_bytes);
   report.set_repair_id(group.GetRepairId());
   report.set_handoff_cursor(group.GetHandoffCursor());
+  report.set_commit_time(group.GetCommitTime());
   report.set_retention_setting_version(group.GetRetention().setting_version);
   report.set_retention_cutoff_us(group.GetRetention().cutoff_us);
   report.set_is_expiry_suspended(group.GetBucketCount() > 0 &&

@@ -137,6 +137,7 @@ class OwnershipConfirmer::Attempt {
     wire::HandoffId& last_attempt = *resolution_.add_last_attempts();
     last_attempt.set_source(ToInteger(other));
     last_attempt.set_attempt(reply.last_attempt());
+    highest_clock_ = std::max(highest_clock_, reply.commit_time());
     pending_groups_.erase(other);
     AskNextGroups();
   }
@@ -183,7 +184,7 @@ class OwnershipConfirmer::Attempt {
       std::erase_if(unclaimed, [&](const KeyRegion& part) { return part.slots != region.slots; });
       AddRegions(unclaimed, *resolution_.mutable_confirmed());
     }
-    group->ResolveOwnership(resolution_,
+    group->ResolveOwnership(resolution_, highest_clock_,
                             guard_.Wrap([this](const Status& status) { Finish(status); }));
   }
 
@@ -211,6 +212,7 @@ class OwnershipConfirmer::Attempt {
   CoverageSet claimed_;
   CoverageSet superseded_;  // A subset of `claimed_`.
   wire::OwnershipResolution resolution_;
+  CommitTime highest_clock_ = 0;  // Of the other groups.
   bool is_finished_ = false;
   CallbackGuard guard_;
 };

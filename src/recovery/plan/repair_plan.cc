@@ -24,6 +24,13 @@ class RepairPlanner {
       }
     }
     for (const KeyRegion& gap : gaps_) PlanAdoption(gap);
+    std::uint64_t highest_clock = 0;
+    for (const auto& [id, group] : groups_) {
+      highest_clock = std::max(highest_clock, group->GetBestReplica().commit_time());
+    }
+    for (OwnershipChange& change : changes_) {
+      change.request.mutable_command()->set_recovery_time(highest_clock);
+    }
     return std::move(changes_);
   }
 

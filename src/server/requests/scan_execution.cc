@@ -6,6 +6,7 @@
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
 #include "server/requests/scattered_range.h"
+#include "server/requests/window_piece.h"
 
 namespace rpstore {
 namespace {
@@ -98,11 +99,13 @@ ScanExecution::ScanExecution(const NodeContext& context, Locator& locator, ReadA
       term_claims_(request.term_claims()),
       read_position_(request.read_position()),
       silent_node_(NodeId{request.silent_node()}),
+      window_(request.has_window() ? std::optional(request.window()) : std::nullopt),
       is_from_new_client_(request.header().forwards() > 0 && request.header().epoch() == 0 &&
                           request.header().unresponsive_nodes().empty()),
       stale_image_(request.header().forwards() > 0),
       done_(std::move(done)) {
   if (stale_image_) reply_.mutable_header()->set_forwards(request.header().forwards());
+  if (window_) budget_.changed_after = GetChangedAfter(*window_);
 }
 
 void ScanExecution::SetQuery(std::shared_ptr<const query::RecordQuery> query,
@@ -143,10 +146,11 @@ void ScanExecution::Start(std::vector<BucketGroup*> groups, ExecutionTokens toke
     }
     if (!term_claims_.empty())
       applied_indexes_[group->replica().group()] = group->replica().GetAppliedIndex();
-    group->PinIntervals(intervals, options,
-                        [self = shared_from_this(), id = group->replica().group()](auto pinned) {
-                          self->OnPinned(id, std::move(pinned));
-                        });
+    auto on_pinned = [self = shared_from_this(), id = group->replica().group()](auto pinned) {
+      self->OnPinned(id, std::move(pinned));
+    };
+    window_ ? group->PinWindow(intervals, options, *window_, std::move(on_pinned))
+            : group->PinIntervals(intervals, options, std::move(on_pinned));
   }
 }
 
@@ -365,6 +369,11 @@ void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
   ToWire(KeyRegion{result->covered, part.interval.slots}, *piece.mutable_range());
   piece.set_group(ToInteger(part.group));
   if (!term_claims_.empty()) piece.set_applied_index(ToInteger(applied_indexes_[part.group]));
+  if (window_) {
+    FillWindowPiece(context_.membership.cluster_id(), part.interval, result->covered,
+                    *piece.mutable_window());
+    metadata_bytes_ += piece.window().ByteSizeLong();
+  }
   for (BlockRun& run : result->runs) {
     ToWire(run, *piece.add_runs());
     for (Slice& block : run.blocks) attachment_.push_back(std::move(block));
@@ -372,7 +381,8 @@ void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
   for (std::string& key : result->cut_keys) reply_.add_cut_keys(std::move(key));
   DescribeBuckets(part, result->covered, &piece);
   if (BucketGroup* group = context_.buckets.FindGroup(part.group)) {
-    group->RecordSentBytes(result->covered.low, size_bytes);
+    group->RecordSentBytes(result->covered.low,
+                           window_ ? std::max(size_bytes, result->examined_bytes) : size_bytes);
     if (query_ || result->covered != part.interval.range) AddReadPosition(part, group->replica());
   }
 

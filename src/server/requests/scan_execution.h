@@ -89,6 +89,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   const google::protobuf::RepeatedPtrField<wire::TermClaim> term_claims_;
   const wire::ReadPosition read_position_;
   const NodeId silent_node_;
+  const std::optional<wire::WindowRequest> window_;
   absl::flat_hash_map<GroupId, LogIndex> applied_indexes_;  // Before the barriers.
   // The limit or the byte budget has ended the reply in these slots.
   SlotMask finished_slots_ = SlotMask::None();

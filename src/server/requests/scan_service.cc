@@ -196,15 +196,18 @@ void ScanService::HandleScan(const Incoming& incoming) {
   const TimePoint start_time = context_.runtime.Now();
   const Duration queue_time = start_time - incoming.arrival_time;
   queue_delay_.Observe(std::chrono::duration<double>(queue_time).count());
-  auto send_reply = [this, token, start_time, queue_time](wire::ScanReply& reply,
-                                                          const std::vector<Slice>& attachment) {
-    admission_.RecordReadDelay(queue_time + std::chrono::microseconds(reply.barrier_time_us()));
+  auto send_reply = [this, token, start_time, queue_time, is_window = request.has_window()](
+                        wire::ScanReply& reply, const std::vector<Slice>& attachment) {
+    // A window also waits for a log entry, which is no sign of load.
+    admission_.RecordReadDelay(queue_time +
+                               std::chrono::microseconds(is_window ? 0 : reply.barrier_time_us()));
     reply.set_queue_time_us(queue_time / std::chrono::microseconds(1));
     SetLoadSignal(context_.runtime.GetLoad(), *reply.mutable_header());
     context_.transport.Reply(token, reply, attachment);
     std::size_t size_bytes = 0;
     for (const Slice& block : attachment) size_bytes += block.size();
     sent_bytes_.Increment(static_cast<double>(size_bytes));
+    if (is_window) return;
     latency_.Observe(std::chrono::duration<double>(context_.runtime.Now() - start_time).count());
   };
   const auto execution = std::make_shared<ScanExecution>(
