@@ -3,6 +3,7 @@
 
 import argparse
 import os
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -78,7 +79,9 @@ def measure_loads(options: argparse.Namespace, directory: Path) -> None:
         if "restore" in options.loads:
             cluster.run_command("backup", inputs["restore"])
         if "import" in options.loads:
-            cluster.run_command("export", "--output", inputs["import"])
+            with inputs["import"].open("w") as file:
+                subprocess.run(cluster.make_client_command(["scan", "--format", "jsonl"]),
+                               stdout=file, check=True)
     for name, path in inputs.items():
         if name in options.loads:
             with (start_cluster(options, directory / name) as cluster,

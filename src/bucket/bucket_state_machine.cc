@@ -105,7 +105,7 @@ StateMachine::ApplyResult BucketStateMachine::Apply(LogPosition position, const 
 StateMachine::ApplyResult BucketStateMachine::ApplyWrites(LogPosition position,
                                                           const Slice& entry) {
   apply_time_ = host_.runtime.Now();
-  if (!write_applier_.ApplyEntry(entry.view())) {
+  if (!write_applier_.ApplyEntry(entry)) {
     host_.metrics.suspensions.Increment();
     return ApplyResult::kSuspended;
   }

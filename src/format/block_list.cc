@@ -93,12 +93,11 @@ std::size_t CountListRawBytes(std::span<const ListedBlock> blocks) {
   return raw_bytes;
 }
 
-BlockRun CopyListToRun(std::span<const ListedBlock> blocks) {
-  const std::string_view list = GetListBytes(blocks);
-  const Slice copy{std::string(list)};
+BlockRun ConvertListToRun(std::span<const ListedBlock> blocks, const Slice& buffer) {
   BlockRun run{GetListBounds(blocks)};
   for (const ListedBlock& listed : blocks) {
-    run.blocks.push_back(copy.GetSubslice(listed.block.data() - list.data(), listed.block.size()));
+    run.blocks.push_back(
+        buffer.GetSubslice(listed.block.data() - buffer.data(), listed.block.size()));
   }
   return run;
 }

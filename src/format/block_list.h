@@ -42,7 +42,7 @@ std::string_view GetListBytes(std::span<const ListedBlock> blocks);
 KeyRange GetListBounds(std::span<const ListedBlock> blocks);
 std::size_t CountListRecords(std::span<const ListedBlock> blocks);
 std::size_t CountListRawBytes(std::span<const ListedBlock> blocks);
-// Returns a run that owns a copy of the blocks.
-BlockRun CopyListToRun(std::span<const ListedBlock> blocks);
+// Returns a run of the blocks, which lie in `buffer`.
+BlockRun ConvertListToRun(std::span<const ListedBlock> blocks, const Slice& buffer);
 
 }  // namespace rpstore

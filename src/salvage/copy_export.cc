@@ -42,7 +42,7 @@ class OfflineReplica final : private bucket::WriteObserver {
     bucket::ApplyContext context{loop_, state_};
     if (entry.IsForcedRecovery()) bucket::ApplyForcedRecovery(context);
     if (entry.type != raft::EntryType::kCommand) return Status::Ok();
-    if (bucket::IsWriteEntry(entry.payload)) return ApplyWrites(entry.payload.view());
+    if (bucket::IsWriteEntry(entry.payload)) return ApplyWrites(entry.payload);
     wire::BucketCommand command;
     const Result<Slice> payload = bucket::DecodeCommand(entry.payload, command);
     if (!payload) return payload.error();
@@ -85,7 +85,7 @@ class OfflineReplica final : private bucket::WriteObserver {
     return std::move(*result);
   }
 
-  Status ApplyWrites(std::string_view entry) {
+  Status ApplyWrites(const Slice& entry) {
     while (!write_applier_.ApplyEntry(entry)) {
       while (!load_status_) loop_.Run();
       RP_RETURN_IF_ERROR(*std::exchange(load_status_, std::nullopt));

@@ -46,9 +46,10 @@ bool HasRecordBefore(std::span<const ListedBlock> blocks, Timestamp cutoff) {
   });
 }
 
-void StoreBlocks(RecordStore& store, const MutationView& mutation, const KeyRegion& region) {
+void StoreBlocks(RecordStore& store, const MutationView& mutation, const Slice& entry,
+                 const KeyRegion& region) {
   if (region.slots.Covers(mutation.slots)) {
-    BlockRun run = CopyListToRun(ListBlocks(mutation));
+    BlockRun run = ConvertListToRun(ListBlocks(mutation), entry);
     run.clip = run.clip.Intersect(region.range);
     RP_CHECK(store.PutBlocks(run).ok());
     return;

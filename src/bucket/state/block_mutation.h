@@ -27,7 +27,9 @@ void VisitRecordMutations(const MutationView& mutation,
 // Returns whether the key of a record is a codec key whose time is before `cutoff`.
 bool HasRecordBefore(std::span<const ListedBlock> blocks, Timestamp cutoff);
 
-// Stores the records of `mutation` that lie in `region`.
-void StoreBlocks(RecordStore& store, const MutationView& mutation, const KeyRegion& region);
+// Stores the records of `mutation` that lie in `region`. `mutation` points into the log's `entry`,
+// which the store shares until its next flush. The log keeps it about as long.
+void StoreBlocks(RecordStore& store, const MutationView& mutation, const Slice& entry,
+                 const KeyRegion& region);
 
 }  // namespace rpstore::bucket

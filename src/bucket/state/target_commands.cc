@@ -86,7 +86,7 @@ void StageDelta(GroupState& state, const KeyRegion& region, const Slice& payload
       const KeyRegion erased = mutation.GetErasedRegion().Intersect(region);
       if (!erased.empty()) EraseRecords(state, erased);
     } else if (mutation.HasBlocks()) {
-      StoreBlocks(store, mutation, region);
+      StoreBlocks(store, mutation, payload, region);
     } else if (!region.Contains(mutation.key)) {
       continue;
     } else if (mutation.IsStoring()) {

@@ -17,8 +17,8 @@ constexpr int kMaxPrefetchedKeys = 256;
 
 }  // namespace
 
-bool WriteApplier::ApplyEntry(std::string_view entry) {
-  format::ByteReader reader(entry.substr(suspension_ ? suspension_->offset : 1));
+bool WriteApplier::ApplyEntry(const Slice& entry) {
+  format::ByteReader reader(entry.view().substr(suspension_ ? suspension_->offset : 1));
   if (suspension_) {
     const RequestStamp stamp = std::exchange(suspension_, std::nullopt)->stamp;
     if (!ApplyRequest(entry, stamp, reader)) return false;
@@ -44,7 +44,7 @@ void WriteApplier::PrefetchClients(format::ByteReader reader) {
   state_.deduplication.PrefetchClients(client_ids_);
 }
 
-bool WriteApplier::ApplyRequest(std::string_view entry, const RequestStamp& stamp,
+bool WriteApplier::ApplyRequest(const Slice& entry, const RequestStamp& stamp,
                                 format::ByteReader& reader) {
   ClientResults& client = state_.deduplication.UpdateClient(
       stamp.client_id, stamp.low_water_mark, stamp.newest_send_time_us, stamp.interval_lengths);
@@ -53,7 +53,7 @@ bool WriteApplier::ApplyRequest(std::string_view entry, const RequestStamp& stam
     MutationView mutation;
     if (!ReadMutation(reader, mutation)) return true;
     if (mutation.HasBlocks()) [[unlikely]] {
-      ApplyBlocks(stamp, client, mutation);
+      ApplyBlocks(entry, stamp, client, mutation);
       continue;
     }
     const std::optional<MutationOutcome> outcome = ApplyMutation(stamp, client, mutation);
@@ -116,7 +116,7 @@ std::optional<MutationOutcome> WriteApplier::ApplyMutation(const RequestStamp& s
   return conflicts ? MutationOutcome::kAlreadyExists : MutationOutcome::kOk;
 }
 
-void WriteApplier::ApplyBlocks(const RequestStamp& stamp, ClientResults& client,
+void WriteApplier::ApplyBlocks(const Slice& entry, const RequestStamp& stamp, ClientResults& client,
                                const MutationView& mutation) {
   const ListedBlocks blocks = ListBlocks(mutation);
   const std::size_t record_count = CountListRecords(blocks);
@@ -135,7 +135,7 @@ void WriteApplier::ApplyBlocks(const RequestStamp& stamp, ClientResults& client,
   }
   runtime_.HitProbe("bucket.blocks_stored");
   const KeyRange bounds = GetListBounds(blocks);
-  StoreBlocks(*state_.store, mutation, {bounds});
+  StoreBlocks(*state_.store, mutation, entry, {bounds});
   state_.counters.ingested_bytes += CountListRawBytes(blocks);
   for (OwnedBucket& bucket : state_.buckets.GetOverlapping(bounds)) {
     bucket.writers.AddClient(stamp.client_id);

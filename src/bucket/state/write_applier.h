@@ -40,7 +40,7 @@ class WriteApplier {
 
   // Returns false if an insert waits for a disk read. After WriteObserver::OnKeyLoaded, a call with
   // the same entry continues at that insert.
-  [[nodiscard]] bool ApplyEntry(std::string_view entry);
+  [[nodiscard]] bool ApplyEntry(const Slice& entry);
   // One for each mutation, or record in a block, of the last applied entry.
   std::span<const MutationOutcome> outcomes() const { return outcomes_; }
 
@@ -54,13 +54,14 @@ class WriteApplier {
   };
 
   void PrefetchClients(format::ByteReader reader);
-  bool ApplyRequest(std::string_view entry, const RequestStamp& stamp, format::ByteReader& reader);
+  bool ApplyRequest(const Slice& entry, const RequestStamp& stamp, format::ByteReader& reader);
   // Returns nullopt, having changed nothing, if the mutation waits for a disk read.
   std::optional<MutationOutcome> ApplyMutation(const RequestStamp& stamp, ClientResults& client,
                                                const MutationView& mutation);
   MutationOutcome ApplyRangeErasure(const RequestStamp& stamp, ClientResults& client,
                                     const MutationView& mutation);
-  void ApplyBlocks(const RequestStamp& stamp, ClientResults& client, const MutationView& mutation);
+  void ApplyBlocks(const Slice& entry, const RequestStamp& stamp, ClientResults& client,
+                   const MutationView& mutation);
   MutationOutcome GetRefusal(const MutationView& mutation);
   void EraseRegion(const KeyRegion& region, std::uint64_t client_id);
   // Returns nullopt if no key can be expired.
