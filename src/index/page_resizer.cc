@@ -97,7 +97,7 @@ void PageResizer::SplitPage(const KeyRange& page, std::span<const BucketDescript
     const KeyRange range{std::string(starts[starts.size() * part / part_count]),
                          end == starts.size() ? page.high : std::string(starts[end])};
     split->bounds.push_back(range.low);
-    HandOverEntries(range, SelectOverlapping(descriptors, range), {}, count_reply);
+    HandOverEntries(range, store_.entries().List(range, SIZE_MAX), {}, count_reply);
   }
 }
 

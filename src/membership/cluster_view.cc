@@ -185,7 +185,8 @@ wire::SavedView ClusterView::Save() const {
   table_.VisitChanges(0, [&saved](const GossipTable::Entry& entry) {
     const EntryKind kind{entry.first[0]};
     if (kind == EntryKind::kNode || kind == EntryKind::kNodeMode || kind == EntryKind::kSetting ||
-        kind == EntryKind::kRemovalRecord || IsRetirement(kind, entry.second.value.version)) {
+        kind == EntryKind::kRemovalRecord || IsRetirement(kind, entry.second.value.version) ||
+        (kind == EntryKind::kPageBound && !entry.second.value.IsTombstone())) {
       ToWire(entry, *saved.add_entries());
     }
     return true;
@@ -496,7 +497,9 @@ void ClusterView::UpdateMemberAddresses(GroupRoute& route) const {
 void ClusterView::ApplyPageBound(const std::string& key, bool present) {
   if (key.empty()) return;
   const bool changed = present ? page_bounds_.insert(key).second : page_bounds_.erase(key) > 0;
-  if (changed) on_change_(MembershipChange::kPageBounds);
+  if (!changed) return;
+  ++page_bound_change_count_;
+  on_change_(MembershipChange::kPageBounds);
 }
 
 void ClusterView::MergeOwnDescription(const GossipValue& value) {

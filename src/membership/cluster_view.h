@@ -35,6 +35,7 @@ class ClusterView {
   const std::map<NodeId, NodeInfo>& nodes() const { return nodes_; }
   const std::map<GroupId, GroupRoute>& groups() const { return groups_; }
   const std::set<std::string, std::less<>>& page_bounds() const { return page_bounds_; }
+  std::uint64_t page_bound_change_count() const { return page_bound_change_count_; }
   // The suspected and down nodes, with the time at which this node learned of the suspicion.
   const std::map<NodeId, TimePoint>& suspects() const { return suspects_; }
   LoadSamples& load_samples() { return load_samples_; }
@@ -55,7 +56,7 @@ class ClusterView {
   void AddNodeEntry(NodeId node, wire::GossipMessage& message) const;
   // Adds the entries, including tombstones, of the nodes in the process at `address`.
   void AddNodeEntriesAt(std::string_view address, wire::GossipMessage& message) const;
-  // The saved view omits routes and page bounds, which their owners publish again.
+  // The saved view omits routes, which their groups publish again.
   wire::SavedView Save() const;
   void Restore(const wire::SavedView& saved);
 
@@ -116,6 +117,7 @@ class ClusterView {
   NodeInfo& self_;  // In `nodes_`.
   std::map<GroupId, GroupRoute> groups_;
   std::set<std::string, std::less<>> page_bounds_ = {""};
+  std::uint64_t page_bound_change_count_ = 0;
   std::map<NodeId, TimePoint> suspects_;  // Its keys are in `nodes_`.
   LoadSamples load_samples_{runtime_, nodes_, self_};
   DuplicateDetector duplicates_{runtime_, self_.peer};

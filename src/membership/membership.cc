@@ -189,11 +189,20 @@ class GossipMembership final : public Membership {
       if (change == MembershipChange::kClusterId || change == MembershipChange::kSettings ||
           change == MembershipChange::kClusterVersion) {
         SaveView();
-      } else if (change == MembershipChange::kNodes) {
+      } else if (change == MembershipChange::kNodes ||
+                 (change == MembershipChange::kPageBounds && ArePageBoundsOutdated())) {
         ScheduleSave();
       }
       for (std::size_t index = 0; index < listeners_.size(); ++index) listeners_[index](change);
     }));
+  }
+
+  // After a restart of all nodes, the index adds a few missing bounds in one round of splits.
+  bool ArePageBoundsOutdated() const {
+    constexpr std::uint64_t kMinChangeCount = 64;
+    constexpr std::uint64_t kBoundsPerChange = 16;
+    return view_.page_bound_change_count() - saved_bound_change_count_ >=
+           std::max<std::uint64_t>(kMinChangeCount, view_.page_bounds().size() / kBoundsPerChange);
   }
 
   void ScheduleSave() {
@@ -205,6 +214,7 @@ class GossipMembership final : public Membership {
   void SaveView(Callback<Status> done = nullptr) {
     next_save_time_ = runtime_.Now() +
                       std::min(kMaxSaveInterval, kSaveIntervalPerNode * std::ssize(view_.nodes()));
+    saved_bound_change_count_ = view_.page_bound_change_count();
     file_.Write(view_.Save(), [this, done = std::move(done)](const Status& status) mutable {
       if (done) done(status);
       if (status.ok()) return;
@@ -253,6 +263,7 @@ class GossipMembership final : public Membership {
                                     gossiper_.SchedulePush();
                                     SaveView(std::move(done));
                                   }};
+  std::uint64_t saved_bound_change_count_ = 0;
   TimePoint next_save_time_;
   std::unique_ptr<Timer> save_timer_;
   std::unique_ptr<Timer> forget_timer_;

@@ -24,6 +24,20 @@ class ManyBucketsTest : public testing::Test {
     cluster_.world().RunFor(10s);
   }
 
+  // Publishes the descriptors of buckets that do not exist.
+  void PublishEntries(std::size_t entry_count) {
+    const NodeContext& node = cluster_.node(0)->context();
+    IndexContext index{node.runtime, node.transport, node.membership, node.buckets};
+    const GroupId group = cluster_.FindLeader("")->replica().group();
+    for (std::size_t key = 0; key < entry_count;) {
+      std::vector<BucketDescriptor> descriptors;
+      for (; descriptors.size() < 1000; ++key) {
+        descriptors.push_back({{MakeKey(key), MakeKey(key + 1)}, Epoch{100}, group});
+      }
+      PublishToPage(index, KeyRange::All(), descriptors, /*relayed=*/true);
+    }
+  }
+
   // The write rate is too low to move any of them to another group, and no two can merge.
   void CreateBuckets() {
     for (std::size_t index = 0; index < kBucketCount;) {
@@ -61,18 +75,22 @@ TEST_F(ManyBucketsTest, ListingFillsAPageFromOneGroup) {
 
 TEST_F(ManyBucketsTest, IndexKeepsAsManyEntriesAsTheNodeHasMemoryForBuckets) {
   constexpr std::size_t kEntryCount = 70'000;
-  const NodeContext& node = cluster_.node(0)->context();
-  IndexContext index{node.runtime, node.transport, node.membership, node.buckets};
-  const GroupId group = cluster_.FindLeader("")->replica().group();
-  for (std::size_t key = 0; key < kEntryCount;) {
-    std::vector<BucketDescriptor> descriptors;
-    for (; descriptors.size() < 1000; ++key) {
-      descriptors.push_back({{MakeKey(key), MakeKey(key + 1)}, Epoch{100}, group});
-    }
-    PublishToPage(index, KeyRange::All(), descriptors, /*relayed=*/true);
-  }
+  PublishEntries(kEntryCount);
   cluster_.world().RunFor(1500ms);
   EXPECT_GE(cluster_.node(1)->context().metrics.GetGauge("index_entries", "").Value(), kEntryCount);
+}
+
+TEST_F(ManyBucketsTest, PageBoundsSurviveARestartOfAllNodes) {
+  const auto get_bounds = [&] { return cluster_.node(1)->context().membership.page_bounds(); };
+  PublishEntries(10'000);
+  cluster_.world().RunFor(10s);
+  const auto bounds = get_bounds();
+  ASSERT_GT(bounds.size(), 100);
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    cluster_.machine(index).CutPower();
+  }
+  ASSERT_TRUE(cluster_.StartNode(1).ok());
+  EXPECT_GT(get_bounds().size(), bounds.size() - 64);
 }
 
 }  // namespace
