@@ -154,6 +154,46 @@ class Client::Implementation final : private client::CallQueue::Receiver {
     return future.get();
   }
 
+  // Runs the stream `method` of the core, and passes its batches to `consume` on this thread.
+  template <typename End, typename Method, typename Options, typename Batch>
+  End AwaitStream(Method method, Options options, const std::function<bool(Batch)>& consume) {
+    using Event = std::variant<Batch, End>;
+    // Confined to the I/O thread. Each call of `resume` leads to exactly one call of `deliver`.
+    struct Stream {
+      std::function<void(Event)> deliver;
+      Callback<bool> resume;
+    };
+    const auto stream = std::make_shared<Stream>();
+    const auto resume_stream = [&](bool should_continue) {
+      return Await<Event>([&](auto deliver) {
+        loop().Post([stream, deliver, should_continue] {
+          stream->deliver = deliver;
+          std::exchange(stream->resume, nullptr)(should_continue);
+        });
+      });
+    };
+    Event event = Await<Event>([&](auto deliver) {
+      stream->deliver = std::move(deliver);
+      SubmitCall<End>([stream](End end) { stream->deliver(std::move(end)); }, method,
+                      std::move(options),
+                      [stream](Batch batch, Callback<bool> resume) {
+                        stream->resume = std::move(resume);
+                        stream->deliver(std::move(batch));
+                      });
+    });
+    while (auto* batch = std::get_if<Batch>(&event)) {
+      bool should_continue = false;
+      try {
+        should_continue = consume(std::move(*batch));
+      } catch (...) {
+        resume_stream(false);  // Otherwise the destructor would wait for the stream forever.
+        throw;
+      }
+      event = resume_stream(should_continue);
+    }
+    return std::get<End>(std::move(event));
+  }
+
  private:
   // These run on the I/O thread.
   ClientCore& GetCore() {
@@ -363,6 +403,15 @@ void Client::ScanStreamAsync(ScanOptions options, std::function<bool(ScanResult)
       });
 }
 
+void Client::ReadChangesAsync(ChangeOptions options, std::function<bool(ChangeBatch)> consume,
+                              std::function<void(ChangeEnd)> done) {
+  implementation_->SubmitCall(
+      std::move(done), &ClientCore::ReadChanges, std::move(options),
+      [consume = std::move(consume)](ChangeBatch batch, Callback<bool> resume) {
+        resume(consume(std::move(batch)));
+      });
+}
+
 std::shared_ptr<const void> Client::ReserveReadBudget(std::size_t size_bytes) {
   return implementation_->ReserveReadBudget(size_bytes);
 }
@@ -421,41 +470,14 @@ Result<ScanResult> Client::Scan(ScanOptions options) {
 }
 
 ScanEnd Client::ScanStream(ScanOptions options, const std::function<bool(ScanResult)>& consume) {
-  using Event = std::variant<ScanResult, ScanEnd>;
-  // Confined to the I/O thread. Each call of `resume` leads to exactly one call of `deliver`.
-  struct Stream {
-    std::function<void(Event)> deliver;
-    Callback<bool> resume;
-  };
-  const auto stream = std::make_shared<Stream>();
-  const auto resume_scan = [&](bool should_continue) {
-    return implementation_->Await<Event>([&](auto deliver) {
-      implementation_->loop().Post([stream, deliver, should_continue] {
-        stream->deliver = deliver;
-        std::exchange(stream->resume, nullptr)(should_continue);
-      });
-    });
-  };
-  Event event = implementation_->Await<Event>([&](auto deliver) {
-    stream->deliver = std::move(deliver);
-    implementation_->SubmitCall<ScanEnd>([stream](ScanEnd end) { stream->deliver(std::move(end)); },
-                                         &ClientCore::ScanStream, std::move(options),
-                                         [stream](ScanResult batch, Callback<bool> resume) {
-                                           stream->resume = std::move(resume);
-                                           stream->deliver(std::move(batch));
-                                         });
-  });
-  while (auto* batch = std::get_if<ScanResult>(&event)) {
-    bool should_continue = false;
-    try {
-      should_continue = consume(std::move(*batch));
-    } catch (...) {
-      resume_scan(false);  // Otherwise the destructor would wait for the scan forever.
-      throw;
-    }
-    event = resume_scan(should_continue);
-  }
-  return std::get<ScanEnd>(std::move(event));
+  return implementation_->AwaitStream<ScanEnd>(&ClientCore::ScanStream, std::move(options),
+                                               consume);
+}
+
+ChangeEnd Client::ReadChanges(ChangeOptions options,
+                              const std::function<bool(ChangeBatch)>& consume) {
+  return implementation_->AwaitStream<ChangeEnd>(&ClientCore::ReadChanges, std::move(options),
+                                                 consume);
 }
 
 Result<Location> Client::Locate(std::string key) {

@@ -44,6 +44,9 @@ const std::vector<Endpoint>& GetEndpoints() {
       "from",       "to",       "prefix",    "route",   "since",    "until",    "time_zone",
       "limit",      "reverse",  "format",    "columns", "count",    "timeout",  "require_time",
       "from_route", "to_route", "continued", "where",   "group_by", "interval", "cells"};
+  static const std::vector<std::string> kChangeNames = {
+      "from",  "to",    "prefix",    "route",   "from_route", "to_route",
+      "since", "until", "time_zone", "timeout", "shard",      "cursor"};
   static const std::vector<Endpoint> kEndpoints = {
       {"GET", "/v1/record", Role::kReader, kKeyNames, GetRecord},
       {"POST", "/v1/record", Role::kInserter, kWriteNames, WriteRecord},
@@ -52,6 +55,7 @@ const std::vector<Endpoint>& GetEndpoints() {
       {"GET", "/v1/records", Role::kReader, kScanNames, ScanRecords, {"route", "where"}},
       {"POST", "/v1/records", Role::kInserter, {"deadline"}, WriteRecords},
       {"DELETE", "/v1/records", Role::kAdmin, {"from", "to", "deadline"}, EraseRecords},
+      {"GET", "/v1/changes", Role::kReader, kChangeNames, ReadChanges, {"route"}},
       {"GET", "/v1/status", Role::kReader, {}, InspectCluster},
       {"GET", "/v1/buckets", Role::kReader, {"low", "high", "continued"}, InspectCluster},
   };

@@ -21,5 +21,6 @@ Status WriteRecord(ApiCall& call);
 Status WriteRecords(ApiCall& call);
 Status EraseRecords(ApiCall& call);
 Status ScanRecords(ApiCall& call);
+Status ReadChanges(ApiCall& call);
 
 }  // namespace rpstore

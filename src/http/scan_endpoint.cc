@@ -1,6 +1,5 @@
 // The endpoint GET /v1/records.
 
-#include <absl/strings/numbers.h>
 #include <boost/asio/post.hpp>
 
 #include <atomic>
@@ -10,6 +9,7 @@
 #include "base/units.h"
 #include "http/counting_call.h"
 #include "http/endpoints.h"
+#include "http/scan_request.h"
 #include "http/scan_response.h"
 
 namespace rpstore {
@@ -21,45 +21,6 @@ using Clock = std::chrono::steady_clock;
 constexpr std::size_t kMaxScanBytes = std::size_t{32} << 20;
 // A scan that has received nothing for this long yields its memory to waiting requests.
 constexpr std::chrono::seconds kStallTime{1};
-constexpr std::chrono::minutes kMaxTimeout{5};
-
-Status ParseQuery(HttpRequest& request, ScanParameters& parameters) {
-  const Fields& fields = request.parameters;
-  ScanQuery query{.from = FindField(fields, "from"),
-                  .to = FindField(fields, "to"),
-                  .prefix = FindField(fields, "prefix"),
-                  .routes = request.lists["route"],
-                  .from_route = FindField(fields, "from_route"),
-                  .to_route = FindField(fields, "to_route"),
-                  .since = FindField(fields, "since"),
-                  .until = FindField(fields, "until"),
-                  .time_zone = fields.at("time_zone"),
-                  .suggests_flags = false,
-                  .where = request.lists["where"],
-                  .columns = FindField(fields, "columns"),
-                  .group_by = FindField(fields, "group_by"),
-                  .interval = FindField(fields, "interval"),
-                  .counts_only = parameters.format == ScanFormat::kCount};
-  if (fields.contains("limit") && !absl::SimpleAtoi(fields.at("limit"), &query.limit.emplace())) {
-    return MakeStatus(StatusCode::kInvalidArgument, "limit \"{}\" is not a non-negative integer",
-                      fields.at("limit"));
-  }
-  RP_RETURN_IF_ERROR(ParseBoolean(fields, "reverse", query.reverse));
-  RP_RETURN_IF_ERROR(ParseBoolean(fields, "require_time", query.require_time));
-  const auto now = std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now());
-  Result<ResolvedScanQuery> resolved = ResolveScanQuery(query, now);
-  if (!resolved) return resolved.error();
-  parameters.query = std::move(*resolved);
-  if (!fields.contains("timeout")) return Status::Ok();
-  const Result<std::chrono::nanoseconds> timeout = ParseDuration(fields.at("timeout"));
-  if (!timeout || timeout->count() == 0 || *timeout > kMaxTimeout) {
-    return MakeStatus(StatusCode::kInvalidArgument,
-                      "timeout \"{}\" is not a duration from 1ms to {}, such as 500ms or 10s",
-                      fields.at("timeout"), FormatDuration(kMaxTimeout));
-  }
-  parameters.query.options.timeout = std::chrono::ceil<std::chrono::milliseconds>(*timeout);
-  return Status::Ok();
-}
 
 Status ParseOutputOptions(const Fields& fields, ScanParameters& parameters) {
   const std::string format = FindField(fields, "format").value_or("json");
@@ -200,11 +161,10 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
 }  // namespace
 
 Status ScanRecords(ApiCall& call) {
-  Fields& fields = call.request.parameters;
-  fields.emplace("time_zone", "UTC");
   ScanParameters parameters;
-  RP_RETURN_IF_ERROR(ParseOutputOptions(fields, parameters));
-  RP_RETURN_IF_ERROR(ParseQuery(call.request, parameters));
+  RP_RETURN_IF_ERROR(ParseOutputOptions(call.request.parameters, parameters));
+  RP_RETURN_IF_ERROR(
+      ResolveScanRequest(call.request, parameters.format == ScanFormat::kCount, parameters.query));
   parameters.query.options.stop_token = call.request.stop_token;
   const std::optional<query::TableQuery>& table = parameters.query.table;
   if (parameters.format == ScanFormat::kCount || (table && table->has_groups())) {

@@ -90,6 +90,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   rpstore::AddCgroupFiles(corpus);
   rpstore::AddFrame(corpus);
   rpstore::AddWalBatch(corpus);
+  corpus.emplace("change_cursor", "3/16");
   corpus.emplace("segment_parity", rpstore::storage::EncodeSegmentBytes(std::string(2000, 'x')));
   corpus.emplace("seed_list", "00000000000000ab@db1.example.com:7400, [::1]:7400/2");
   for (const char* time :

@@ -186,6 +186,45 @@ paths:
       responses:
         "200": {description: The range is erased.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/changes:
+    get:
+      operationId: readChanges
+      description: >
+        Returns a page of what has changed since cursor. To update a copy, delete erased and lost
+        from it, store records, and save cursor. The other parameters are those of a scan, and must
+        not change between the requests of one cursor.
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}, description: Omit it to read every record.}
+        - {name: shard, in: query, schema: {type: string}, example: 3/16}
+        - {name: from, in: query, schema: {type: string}}
+        - {name: to, in: query, schema: {type: string}}
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: route, in: query, schema: {type: array, items: {type: string}}, explode: true}
+        - {name: from_route, in: query, schema: {type: string}}
+        - {name: to_route, in: query, schema: {type: string}}
+        - {name: since, in: query, schema: {type: string}}
+        - {name: until, in: query, schema: {type: string}}
+        - {name: time_zone, in: query, schema: {type: string, default: UTC}}
+        - {name: timeout, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: A page of a few MiB at most.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [erased, lost, records, cursor, complete]
+                properties:
+                  erased: &intervals
+                    type: array
+                    items:
+                      type: object
+                      properties: {from: {type: string}, to: {type: string, nullable: true}}
+                  lost: *intervals
+                  records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+                  cursor: {type: string}
+                  complete: {type: boolean, description: "If false, the window continues on the next page."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: getStatus

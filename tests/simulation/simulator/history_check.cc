@@ -56,7 +56,8 @@ bool RestrictToAfterLoss(Operation& operation, std::int64_t loss_time_ns, int ge
 }  // namespace
 
 history::CheckReport CheckSeedHistory(const SimCluster& cluster, const ExpiryTracker& expiry,
-                                      const std::vector<TimePoint>& quorum_loss_times) {
+                                      const std::vector<TimePoint>& quorum_loss_times,
+                                      const std::vector<Operation>& further_scans) {
   const auto get_loss_time_ns = [&](std::size_t index) {
     return Duration(quorum_loss_times[index].time_since_epoch()).count();
   };
@@ -73,6 +74,7 @@ history::CheckReport CheckSeedHistory(const SimCluster& cluster, const ExpiryTra
       }
     };
     for (const Operation& operation : cluster.history()) add_operation(operation);
+    for (const Operation& scan : further_scans) add_operation(scan);
     for (const Operation& erasure : expiry.ListPermittedErasures()) add_operation(erasure);
     report.Merge(checker.Finish());
   }

@@ -10,6 +10,7 @@ namespace rpstore {
 // period between two of them is checked separately, with the keys of its generation.
 // HeldWriteChecker checks which writes were lost.
 history::CheckReport CheckSeedHistory(const SimCluster& cluster, const ExpiryTracker& expiry,
-                                      const std::vector<TimePoint>& quorum_loss_times);
+                                      const std::vector<TimePoint>& quorum_loss_times,
+                                      const std::vector<history::Operation>& further_scans);
 
 }  // namespace rpstore

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "simulation/simulator/bucket_shuffler.h"
+#include "simulation/simulator/change_follower.h"
 #include "simulation/simulator/fault_injector.h"
 #include "simulation/simulator/history_check.h"
 #include "simulation/simulator/random_workload.h"
@@ -124,6 +125,12 @@ SeedResult RunSeed(std::uint64_t seed, SimulatorProfile profile) {
   if (random.DrawBoolean(0.85)) {
     shuffler.Start(calm_duration + fault_duration, random.DrawDuration(5ms, 300ms));
   }
+  // Without a window, no group logs its clock, so some seeds have none.
+  std::optional<ChangeFollower> follower;
+  if (seed % 3 != 0 && profile != SimulatorProfile::kOneFailure) {
+    follower.emplace(cluster, workload.keys(), ~seed);
+    follower->Start(calm_duration + fault_duration + 2s);
+  }
   cluster.world().RunFor(calm_duration);
   if (profile == SimulatorProfile::kHotGroup) {
     workload.StartHotRoute(fault_duration + 1s);
@@ -147,11 +154,15 @@ SeedResult RunSeed(std::uint64_t seed, SimulatorProfile profile) {
   if (recovery.ok()) recovery = CheckRecovery(cluster, faults, expiry);
   if (recovery.ok() && !options.starts_finalized)
     recovery = upgrade.FinishUpgrade(faults.lost_nodes());
+  if (recovery.ok() && follower) recovery = follower->CheckFinalState(expiry);
   if (recovery.ok() && profile == SimulatorProfile::kOneFailure)
     recovery = CheckNoRequestFailed(cluster);
 
   LogHistory(cluster);
-  const history::CheckReport report = CheckSeedHistory(cluster, expiry, faults.quorum_loss_times());
+  // A mirror keeps its expired records, unlike a scan.
+  const history::CheckReport report = CheckSeedHistory(
+      cluster, expiry, faults.quorum_loss_times(),
+      follower && !retention_cutoff ? follower->scans() : std::vector<history::Operation>());
   SeedResult result{.fingerprint = ComputeFingerprint(cluster)};
   if (!report.ok()) {
     result.failure = "history: " + report.ToString();

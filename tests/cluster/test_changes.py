@@ -1,0 +1,139 @@
+"""Change windows through the command line and HTTP."""
+
+import json
+import subprocess
+
+import pytest
+
+from harness import wait_until
+from record_files import import_records, make_records, scan_records
+from test_http import send_request
+
+
+def parse_lines(output):
+    return [json.loads(line) for line in output.split("\n")[:-1]]
+
+
+def read_changes(cluster, *options):
+    return parse_lines(cluster.run_command("changes", *options).stdout)
+
+
+def apply_changes(mirror, lines):
+    for line in lines:
+        if interval := line.get("erase"):
+            for key in [key for key in mirror if interval["from"] <= key < interval["to"]]:
+                del mirror[key]
+        else:
+            mirror[line["key"]] = line["value"]
+    return mirror
+
+
+def scan_as_dictionary(cluster, *options):
+    return apply_changes({}, scan_records(cluster, *options))
+
+
+def test_cursor_file_continues_with_late_records_and_erasures(shared_cluster, tmp_path):
+    options = ["--route", "A17", "--cursor-file", tmp_path / "cursor"]
+    records = make_records("A17/", 3000)
+    import_records(shared_cluster, records + make_records("A18/", 10))
+    assert read_changes(shared_cluster, *options) == records
+    assert read_changes(shared_cluster, *options) == []
+
+    for key in ["A17/000000-late", "A18/other"]:
+        shared_cluster.run_command("put", key, "new")
+    shared_cluster.run_command("erase", "A17/000005")
+    shared_cluster.run_command("put", "A17/000005", "again")
+    assert read_changes(shared_cluster, *options) == [
+        {"key": "A17/000000-late", "value": "new"},
+        {"erase": {"from": "A17/000005", "to": "A17/000005\0"}},
+        {"key": "A17/000005", "value": "again"}]
+    assert read_changes(shared_cluster, *options) == []
+
+
+def test_shards_have_each_record_once(shared_cluster):
+    records = [record for route in range(12) for record in make_records(f"B{route:02}/", 500)]
+    import_records(shared_cluster, records)
+    shards = [read_changes(shared_cluster, "--prefix", "B", "--shard", f"{number}/3")
+              for number in (1, 2, 3)]
+    assert all(shards)
+    assert sorted(sum(shards, []), key=lambda record: record["key"]) == records
+
+
+def test_failed_output_keeps_the_cursor(shared_cluster, tmp_path):
+    options = ["--prefix", "C", "--cursor-file", tmp_path / "cursor"]
+    assert read_changes(shared_cluster, *options) == []
+    shared_cluster.run_command("put", "C1", "value")
+    with open("/dev/full", "w") as full_disk:
+        result = subprocess.run(shared_cluster.make_client_command(["changes", *options]),
+                                stdout=full_disk, stderr=subprocess.PIPE, text=True)
+    assert result.returncode != 0 and "standard output" in result.stderr
+    assert read_changes(shared_cluster, *options) == [{"key": "C1", "value": "value"}]
+
+
+@pytest.mark.parametrize("options, message", [
+    (["--prefix", "E"], "another range"),
+    (["--prefix", "D", "--shard", "1/2"], "another range"),
+    (["--prefix", "D", "--shard", "3"], "such as 3/16"),
+    (["--prefix", "D", "--shard", "0/4"], "from 1 to the count"),
+    (["--prefix", "D", "--follow", "--interval", "0s"], "--interval"),
+])
+def test_wrong_options_leave_the_cursor_unchanged(shared_cluster, tmp_path, options, message):
+    path = tmp_path / "cursor"
+    read_changes(shared_cluster, "--prefix", "D", "--cursor-file", path)
+    saved = path.read_bytes()
+    result = shared_cluster.run_command("changes", *options, "--cursor-file", path, check=False)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert message in result.stderr
+    assert path.read_bytes() == saved
+
+
+def test_another_file_is_not_overwritten(shared_cluster, tmp_path):
+    path = tmp_path / "export.jsonl"
+    path.write_text("precious")
+    result = shared_cluster.run_command("changes", "--cursor-file", path, check=False)
+    assert result.returncode == 2 and "holds no cursor" in result.stderr
+    assert path.read_text() == "precious"
+
+
+def test_follower_reproduces_the_range_across_a_failover_and_its_own_crash(cluster, tmp_path):
+    options = ["--route", "F", "--cursor-file", tmp_path / "cursor"]
+    records = make_records("F/", 600)
+    import_records(cluster, records[:200])
+    follower = cluster.start_command("changes", *options, "--follow")
+    wait_until(lambda: records[199]["key"] in follower.read_log(), "the first window")
+    cluster.find_replicas("F/")[0].kill()
+    import_records(cluster, records[200:400])
+    wait_until(lambda: records[399]["key"] in follower.read_log(), "the later records")
+    follower.kill()
+
+    cluster.run_command("erase", records[300]["key"])
+    import_records(cluster, records[400:])
+    lines = [json.loads(line) for line in follower.read_log().split("\n")[:-1]
+             if line.startswith("{")]
+    mirror = apply_changes({}, lines + read_changes(cluster, *options))
+    assert mirror == scan_as_dictionary(cluster, "--route", "F")
+    assert len(mirror) == 599
+
+
+def test_http_pages_continue_a_window_on_any_node(shared_cluster):
+    records = make_records("G/", 3000, value_bytes=5000)
+    import_records(shared_cluster, records)
+    parameters = {"route": "G"}
+    pages = []
+    while not pages or not pages[-1]["complete"]:
+        node = shared_cluster.nodes[len(pages) % 3]
+        status, page = send_request(node, "GET", "/v1/changes", parameters)
+        assert status == 200
+        pages.append(page)
+        parameters["cursor"] = page["cursor"]
+    assert len(pages) > 1
+    assert [record for page in pages for record in page["records"]] == records
+
+    shared_cluster.run_command("erase", "G/000001")
+    shared_cluster.run_command("put", "G/000002", "new")
+    _, page = send_request(node, "GET", "/v1/changes", parameters)
+    assert page == {"erased": [{"from": "G/000001", "to": "G/000001\0"}], "lost": [],
+                    "records": [{"key": "G/000002", "value": "new"}], "cursor": page["cursor"],
+                    "complete": True}
+    for wrong in [{"route": "H"}, {"cursor": ""}, {"shard": "2/1"}, {"limit": 1}]:
+        assert send_request(node, "GET", "/v1/changes", parameters | wrong)[0] == 400

@@ -1,0 +1,258 @@
+// What change windows deliver and cost. The simulator's seeds check their promise under faults.
+
+#include "client/changes/change_cursor.h"
+#include "simulation/forced_recovery_fixture.h"
+#include "simulation/harness/change_mirror.h"
+#include "simulation/harness/scenario_steps.h"
+
+namespace rpstore {
+namespace {
+
+using std::chrono_literals::operator""h;
+
+// Applies one window, and expects that the mirror then equals the store.
+void ExpectExactWindow(ChangeMirror& mirror) {
+  EXPECT_EQ(mirror.ApplyWindow().ToString(), "ok");
+  EXPECT_EQ(mirror.CompareWithScan().ToString(), "ok");
+}
+
+class ChangeWindowTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    world_.RunFor(20s);
+    ASSERT_TRUE(PutRecords(client_, {.record_count = 300, .value_bytes = 100}).ok());
+  }
+
+  // Returns a group that does not own `key`.
+  GroupRoute FindOtherGroup(std::string_view key) {
+    const GroupId owner = cluster_.FindLeader(key)->replica().group();
+    for (const auto& [group, route] : cluster_.node(0)->context().membership.groups()) {
+      if (group != owner) return route;
+    }
+    ADD_FAILURE() << "no other group";
+    return {};
+  }
+
+  SimCluster cluster_{{.node_count = 5}};
+  SimulatedWorld& world_ = cluster_.world();
+  SimClient& client_ = cluster_.AddClient();
+  ChangeMirror mirror_{client_, {}};
+};
+
+TEST_F(ChangeWindowTest, DeliversEachChangeOnce) {
+  ExpectExactWindow(mirror_);
+  EXPECT_EQ(mirror_.counts().record_count, 300);
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(client_.Put(fmt::format("key{:06}", round * 15), "new").ok());
+    ASSERT_TRUE(client_.Insert(fmt::format("a late key {}", round), "late").ok());
+    world_.RunFor(100ms);
+    ExpectExactWindow(mirror_);
+    EXPECT_EQ(mirror_.counts().record_count, 2);
+  }
+  world_.RunFor(100ms);
+  ExpectExactWindow(mirror_);
+  EXPECT_EQ(mirror_.counts().record_count, 0);
+}
+
+TEST_F(ChangeWindowTest, NamesErasuresAndDeliversTheirCurrentRecords) {
+  ExpectExactWindow(mirror_);
+  ASSERT_TRUE(client_.Erase("key000007").ok());
+  ASSERT_TRUE(client_.EraseRange({"key000100", "key000200"}).ok());
+  ASSERT_TRUE(client_.Put("key000150", "again").ok());
+  ASSERT_TRUE(cluster_.MoveBucket("key000007", FindOtherGroup("key000007")).ok());
+  world_.RunFor(100ms);
+  ExpectExactWindow(mirror_);
+  EXPECT_EQ(mirror_.counts().record_count, 1);
+  const std::vector<KeyInterval>& erased = mirror_.counts().erased;
+  ASSERT_GE(erased.size(), 2);
+  EXPECT_EQ(erased[0], (KeyInterval{"key000007", KeyRange::ForKey("key000007").high}));
+  EXPECT_EQ(erased[1].from, "key000100");
+  EXPECT_EQ(erased.back().to, "key000200");
+  ExpectExactWindow(mirror_);
+  EXPECT_TRUE(mirror_.counts().erased.empty());
+}
+
+TEST_F(ChangeWindowTest, LogsTheClockOnlyForWindowsAndSharesItsEntries) {
+  world_.RunFor(10s);
+  EXPECT_EQ(world_.GetProbeCount("changes.clock_proposed"), 0);
+  std::deque<ChangeMirror> mirrors;
+  int completed_count = 0;
+  for (int index = 0; index < 50; ++index) {
+    mirrors.emplace_back(client_, ChangeOptions{.from = "key000001", .to = "key000003"})
+        .StartWindow([] { return ChangeMirror::Reaction::kContinue; }, {},
+                     [&](const Status& status) { completed_count += status.ok() ? 1 : 0; });
+  }
+  world_.RunFor(1s);
+  EXPECT_EQ(completed_count, 50);
+  const std::uint64_t entry_count = world_.GetProbeCount("changes.clock_proposed");
+  EXPECT_LE(entry_count, 3);
+  world_.RunFor(60s);
+  EXPECT_EQ(world_.GetProbeCount("changes.clock_proposed"), entry_count);
+}
+
+TEST_F(ChangeWindowTest, OneWrongClockRepeatsNothing) {
+  ExpectExactWindow(mirror_);
+  for (const Duration offset : {Duration(2h), Duration(-2h)}) {
+    SimulatedMachine& leader = cluster_.machine(cluster_.FindReplicaNodes("key000001").front());
+    leader.JumpWallClock(offset);
+    for (int round = 0; round < 3; ++round) {
+      ASSERT_TRUE(client_.Put("key000001", fmt::format("{} {}", offset.count(), round)).ok());
+      world_.RunFor(2s);
+      ExpectExactWindow(mirror_);
+      EXPECT_EQ(mirror_.counts().record_count, 1);
+    }
+    leader.JumpWallClock(-offset);
+  }
+}
+
+TEST_F(ChangeWindowTest, MissesNothingAfterAllClocksAreSetBack) {
+  ExpectExactWindow(mirror_);
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    cluster_.machine(index).JumpWallClock(-60s);
+  }
+  for (int round = 0; round < 5; ++round) {
+    world_.RunFor(1s);
+    ASSERT_TRUE(client_.Put("key000001", std::to_string(round)).ok());
+    ASSERT_TRUE(cluster_.MoveBucket("key000001", FindOtherGroup("key000001")).ok());
+    ExpectExactWindow(mirror_);
+  }
+}
+
+TEST_F(ChangeWindowTest, ShardsDivideRoutesAndSkipThoseOfOthers) {
+  for (int route = 0; route < 8; ++route) {
+    ASSERT_TRUE(PutRecords(client_, {fmt::format("R{}/", route), 150, 0, 100}).ok());
+  }
+  world_.RunFor(5s);
+  ASSERT_TRUE(client_.Scan());
+  std::size_t record_count = 0;
+  for (std::uint32_t number = 1; number <= 4; ++number) {
+    ChangeMirror shard(client_, {.shard = {number, 4}});
+    ExpectExactWindow(shard);
+    record_count += shard.counts().record_count;
+    ASSERT_TRUE(client_.EraseRange({"R2/000100", "R6/000020"}).ok());
+    ExpectExactWindow(shard);
+    for (int route = 2; route <= 6; ++route) {
+      ASSERT_TRUE(PutRecords(client_, {fmt::format("R{}/", route), 150, 0, 100}).ok());
+    }
+  }
+  EXPECT_EQ(record_count, 300 + 8 * 150);
+  EXPECT_GT(world_.GetProbeCount("client.foreign_route_skipped"), 0);
+}
+
+TEST_F(ChangeWindowTest, FollowsOnlyTheSelectedRoutesAndTimes) {
+  const Timestamp start_time{1h};
+  const auto put_records = [&](const char* value) {
+    for (const char* route : {"R1", "R2", "R2-B", "R3"}) {
+      for (int hour = 0; hour < 4; ++hour) {
+        ASSERT_TRUE(client_.Put(*EncodeKey(route, start_time + hour * 1h, "id"), value).ok());
+      }
+    }
+  };
+  put_records("old");
+  ChangeMirror mirror(client_, {.routes = RouteSelection{RouteInterval{"R2", "R3"}, start_time + 1h,
+                                                         start_time + 3h}});
+  ExpectExactWindow(mirror);
+  EXPECT_EQ(mirror.records().size(), 4);
+  put_records("new");
+  ASSERT_TRUE(client_.EraseRange({"R1", "R2/"}).ok());
+  ExpectExactWindow(mirror);
+  EXPECT_EQ(mirror.records().size(), 2);
+}
+
+TEST_F(ChangeWindowTest, ReportsTheErasureOfARecordFromAnUnsavedFirstBatch) {
+  int batch_count = 0;
+  const auto crash_at_first_records = [&] {
+    return ++batch_count == 1 ? ChangeMirror::Reaction::kContinue
+                              : ChangeMirror::Reaction::kCrashBeforeSavingCursor;
+  };
+  ASSERT_FALSE(AwaitResult<Status>(world_, [&](auto done) {
+                 mirror_.StartWindow(crash_at_first_records, {}, done);
+               }).ok());
+  ASSERT_TRUE(mirror_.records().contains("key000000"));
+  ASSERT_TRUE(client_.Erase("key000000").ok());
+  ExpectExactWindow(mirror_);
+}
+
+TEST_F(ChangeWindowTest, RefusesTheCursorOfAnotherSelectionOrCluster) {
+  ExpectExactWindow(mirror_);
+  const auto expect_refusal = [](SimClient& client, ChangeOptions options, const char* cause) {
+    ChangeMirror mirror(client, std::move(options));
+    const Status status = mirror.ApplyWindow();
+    EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+    EXPECT_NE(status.message().find(cause), std::string::npos) << status.ToString();
+    EXPECT_TRUE(mirror.records().empty());
+  };
+  expect_refusal(client_, {.from = "key", .cursor = mirror_.cursor()}, "another range");
+  expect_refusal(client_, {.shard = {1, 2}, .cursor = mirror_.cursor()}, "another range");
+  expect_refusal(client_, {.shard = {0, 2}}, "from 1 to the count");
+  expect_refusal(client_, {.cursor = mirror_.cursor() + "A"}, "damaged");
+
+  client::ChangeCursor cursor = client::DecodeCursor(mirror_.cursor()).value();
+  cursor.cluster_id = ClusterId{7};
+  cursor.min_commit_time = 1;
+  expect_refusal(client_, {.cursor = client::EncodeCursor(cursor)}, "belongs to cluster");
+}
+
+TEST(ChangeWindowUpgradeTest, IsRefusedUntilFinalizedAndThenHasEarlierRecords) {
+  SimCluster cluster({.starts_finalized = false});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& client = cluster.AddClient();
+  ASSERT_TRUE(PutRecords(client, {.record_count = 100, .value_bytes = 100}).ok());
+  ChangeMirror mirror(client, {});
+  const Status status = mirror.ApplyWindow();
+  EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+  EXPECT_NE(status.message().find("upgrade finalize"), std::string::npos) << status.ToString();
+  EXPECT_EQ(cluster.world().GetProbeCount("changes.clock_raised"), 0);
+
+  ASSERT_TRUE(cluster.FinalizeUpgrade().ok());
+  ExpectExactWindow(mirror);
+  EXPECT_EQ(mirror.records().size(), 100);
+}
+
+class ChangeWindowRecoveryTest : public ForcedRecoveryTest {
+ protected:
+  // Leaves the mirror with a write that the nodes outside `lost_nodes_` lack.
+  void MirrorWriteAndDestroyLostNodes() {
+    ASSERT_TRUE(client_.Put("key", "lost value").ok());
+    ASSERT_TRUE(client_.Put("lost key", "lost value").ok());
+    ExpectExactWindow(mirror_);
+    DestroyLostNodes();
+    RemoveLostNodes();
+  }
+
+  void ExpectLossIsReportedOnce() {
+    ASSERT_EQ(cluster_.WaitUntilFullyReplicated().ToString(), "ok");
+    ExpectExactWindow(mirror_);
+    EXPECT_FALSE(mirror_.records().contains("lost key"));
+    ASSERT_FALSE(mirror_.counts().lost.empty());
+    EXPECT_EQ(mirror_.counts().lost.front().from, "");
+    EXPECT_TRUE(mirror_.counts().erased.empty());
+    ASSERT_TRUE(client_.Put("later key", "value").ok());
+    ExpectExactWindow(mirror_);
+    EXPECT_TRUE(mirror_.counts().lost.empty());
+  }
+
+  ChangeMirror mirror_{client_, {}};
+};
+
+TEST_F(ChangeWindowRecoveryTest, ReportsARecoveredRangeAsLost) {
+  world_.RunFor(1s);
+  world_.network().IsolateMachine(GetMachine(SelectSurvivor(source_)));
+  MirrorWriteAndDestroyLostNodes();
+  ExpectLossIsReportedOnce();
+  EXPECT_EQ(mirror_.records().at("key"), "value");
+}
+
+TEST_F(ChangeWindowRecoveryTest, ReportsARecreatedRangeAsLost) {
+  lost_nodes_ = source_.members;
+  MirrorWriteAndDestroyLostNodes();
+  world_.RunFor(90s);
+  const Result<nlohmann::json> repair = client_.Administer("repair", {{"accept_data_loss", true}});
+  ASSERT_TRUE(repair && repair->at("ok") == true);
+  ExpectLossIsReportedOnce();
+  EXPECT_FALSE(mirror_.records().contains("key"));
+}
+
+}  // namespace
+}  // namespace rpstore
