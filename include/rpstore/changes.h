@@ -16,7 +16,7 @@ namespace rpstore {
 // One of `count` disjoint parts of the key space, by a hash of each key's route, or of the whole
 // key if it has none. The parts never change, so their readers need no coordination.
 struct Shard {
-  std::uint32_t number = 1;  // From 1 to `count`.
+  std::uint32_t index = 0;  // Below `count`.
   std::uint32_t count = 1;
 };
 

@@ -26,7 +26,7 @@ constexpr std::chrono::seconds kRetryDelay{1};
 struct ChangesArguments {
   ScanQuery query;
   Base64Bounds base64_bounds;
-  std::string shard = "1/1";
+  std::string shard = "0/1";
   std::optional<std::string> cursor_file;
   bool follow = false;
   std::chrono::nanoseconds interval = std::chrono::milliseconds(100);
@@ -163,7 +163,8 @@ void AddChangesCommand(Command& root) {
   for (const char* name : {"--from", "--to", "--prefix", "--from-base64", "--to-base64"}) {
     command.AllowEmptyValue(name);
   }
-  command.AddOption("--shard", &arguments->shard, "Only the routes of part I of N, such as 3/16");
+  command.AddOption("--shard", &arguments->shard,
+                    "I/N: only the routes of part I of N, counting from 0");
   command.AddOption("--cursor-file", &arguments->cursor_file,
                     "Holds the position between runs; if it is absent, print every record");
   command.AddFlag("--follow", &arguments->follow, "Keep printing changes until interrupted");

@@ -67,7 +67,7 @@ Status ReadChanges(ApiCall& call) {
   const Fields& fields = call.request.parameters;
   ResolvedScanQuery query;
   RP_RETURN_IF_ERROR(ResolveScanRequest(call.request, /*counts_only=*/false, query));
-  const Result<Shard> shard = ParseShard(FindField(fields, "shard").value_or("1/1"));
+  const Result<Shard> shard = ParseShard(FindField(fields, "shard").value_or("0/1"));
   if (!shard) return shard.error();
   // An unset variable in a script must not start the whole range again.
   if (FindField(fields, "cursor") == "") {

@@ -49,10 +49,10 @@ void AppendArrayMember(std::string_view name, const std::vector<Element>& elemen
 Result<Shard> ParseShard(std::string_view text) {
   const std::vector<std::string> parts = absl::StrSplit(std::string(text), '/');
   Shard shard;
-  if (parts.size() != 2 || !absl::SimpleAtoi(parts[0], &shard.number) ||
+  if (parts.size() != 2 || !absl::SimpleAtoi(parts[0], &shard.index) ||
       !absl::SimpleAtoi(parts[1], &shard.count)) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "the shard is \"{}\", not a number and a count such as 3/16", text);
+                     "the shard is \"{}\", not an index and a count such as 3/16", text);
   }
   if (Status status = client::ValidateShard(shard); !status.ok()) return MakeError(status);
   return shard;

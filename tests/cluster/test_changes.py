@@ -53,8 +53,8 @@ def test_cursor_file_continues_with_late_records_and_erasures(shared_cluster, tm
 def test_shards_have_each_record_once(shared_cluster):
     records = [record for route in range(12) for record in make_records(f"B{route:02}/", 500)]
     import_records(shared_cluster, records)
-    shards = [read_changes(shared_cluster, "--prefix", "B", "--shard", f"{number}/3")
-              for number in (1, 2, 3)]
+    shards = [read_changes(shared_cluster, "--prefix", "B", "--shard", f"{index}/3")
+              for index in range(3)]
     assert all(shards)
     assert sorted(sum(shards, []), key=lambda record: record["key"]) == records
 
@@ -74,7 +74,7 @@ def test_failed_output_keeps_the_cursor(shared_cluster, tmp_path):
     (["--prefix", "E"], "another range"),
     (["--prefix", "D", "--shard", "1/2"], "another range"),
     (["--prefix", "D", "--shard", "3"], "such as 3/16"),
-    (["--prefix", "D", "--shard", "0/4"], "from 1 to the count"),
+    (["--prefix", "D", "--shard", "4/4"], "below the count"),
     (["--prefix", "D", "--follow", "--interval", "0s"], "--interval"),
 ])
 def test_wrong_options_leave_the_cursor_unchanged(shared_cluster, tmp_path, options, message):

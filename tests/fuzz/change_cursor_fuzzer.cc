@@ -13,6 +13,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     RP_CHECK(!cursor || rpstore::client::EncodeCursor(*cursor) == text);
   }
   const auto shard = rpstore::ParseShard(bytes);
-  RP_CHECK(!shard || (shard->number >= 1 && shard->number <= shard->count));
+  RP_CHECK(!shard || shard->index < shard->count);
   return 0;
 }

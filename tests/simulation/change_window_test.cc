@@ -126,8 +126,8 @@ TEST_F(ChangeWindowTest, ShardsDivideRoutesAndSkipThoseOfOthers) {
   world_.RunFor(5s);
   ASSERT_TRUE(client_.Scan());
   std::size_t record_count = 0;
-  for (std::uint32_t number = 1; number <= 4; ++number) {
-    ChangeMirror shard(client_, {.shard = {number, 4}});
+  for (std::uint32_t index = 0; index < 4; ++index) {
+    ChangeMirror shard(client_, {.shard = {index, 4}});
     ExpectExactWindow(shard);
     record_count += shard.counts().record_count;
     ASSERT_TRUE(client_.EraseRange({"R2/000100", "R6/000020"}).ok());
@@ -185,7 +185,7 @@ TEST_F(ChangeWindowTest, RefusesTheCursorOfAnotherSelectionOrCluster) {
   };
   expect_refusal(client_, {.from = "key", .cursor = mirror_.cursor()}, "another range");
   expect_refusal(client_, {.shard = {1, 2}, .cursor = mirror_.cursor()}, "another range");
-  expect_refusal(client_, {.shard = {0, 2}}, "from 1 to the count");
+  expect_refusal(client_, {.shard = {2, 2}}, "below the count");
   expect_refusal(client_, {.cursor = mirror_.cursor() + "A"}, "damaged");
 
   client::ChangeCursor cursor = client::DecodeCursor(mirror_.cursor()).value();

@@ -24,7 +24,7 @@ void AppendRange(std::string& output, const KeyRange& range) {
 Result<std::uint64_t> HashSelection(const ChangeOptions& options, const KeyRange& range) {
   std::string bytes;
   AppendRange(bytes, range);
-  format::AppendVarint(bytes, options.shard.number);
+  format::AppendVarint(bytes, options.shard.index);
   format::AppendVarint(bytes, options.shard.count);
   if (options.routes) {
     const Result<RouteFilter> filter = RouteFilter::Create(*options.routes);

@@ -7,16 +7,16 @@
 namespace rpstore::client {
 
 Status ValidateShard(Shard shard) {
-  if (shard.number >= 1 && shard.number <= shard.count) return Status::Ok();
+  if (shard.index < shard.count) return Status::Ok();
   return MakeStatus(StatusCode::kInvalidArgument,
-                    "the shard is {}/{}; its number must be from 1 to the count", shard.number,
-                    shard.count);
+                    "the shard is {}/{}; its index counts from 0, and must be below the count",
+                    shard.index, shard.count);
 }
 
 bool IsKeyInShard(std::string_view key, Shard shard) {
   if (shard.count == 1) return true;
   const std::string_view route = GetRoute(key);
-  return ComputeChecksum(route.empty() ? key : route) % shard.count + 1 == shard.number;
+  return ComputeChecksum(route.empty() ? key : route) % shard.count == shard.index;
 }
 
 std::optional<std::string> FindForeignRouteEnd(std::string_view bound, Shard shard) {

@@ -8,7 +8,7 @@
 
 namespace rpstore::client {
 
-// Returns kInvalidArgument unless 1 <= number <= count.
+// Returns kInvalidArgument unless `index` is below `count`.
 Status ValidateShard(Shard shard);
 // Saved cursors depend on this function, so it can never change.
 bool IsKeyInShard(std::string_view key, Shard shard);

@@ -37,9 +37,9 @@ void ChangeFollower::CreateMirrors() {
     if (range_.from > *range_.to) range_.from.swap(*range_.to);
   }
   const std::uint32_t count = random_.DrawOneOf({1, 1, 1, 3});
-  for (std::uint32_t number = 1; number <= count; ++number) {
+  for (std::uint32_t index = 0; index < count; ++index) {
     mirrors_.emplace_back(
-        client_, ChangeOptions{.from = range_.from, .to = range_.to, .shard = {number, count}});
+        client_, ChangeOptions{.from = range_.from, .to = range_.to, .shard = {index, count}});
   }
 }
 

@@ -31,18 +31,18 @@ TEST(ChangeCursorTest, SurvivesEncodingAndDetectsEveryChangedCharacter) {
 // Saved cursors depend on these values.
 TEST(ChangeCursorTest, ShardsOfKeysAreFixed) {
   const auto find_shard = [](std::string_view key) {
-    std::vector<std::uint32_t> numbers;
-    for (std::uint32_t number = 1; number <= 16; ++number) {
-      if (IsKeyInShard(key, {number, 16})) numbers.push_back(number);
+    std::vector<std::uint32_t> indexes;
+    for (std::uint32_t index = 0; index < 16; ++index) {
+      if (IsKeyInShard(key, {index, 16})) indexes.push_back(index);
     }
-    return numbers;
+    return indexes;
   };
-  EXPECT_EQ(find_shard("R17/a"), std::vector<std::uint32_t>{11});
+  EXPECT_EQ(find_shard("R17/a"), std::vector<std::uint32_t>{10});
   EXPECT_EQ(find_shard("R17/b/c"), find_shard("R17/a"));
-  EXPECT_EQ(find_shard("no route"), std::vector<std::uint32_t>{12});
-  EXPECT_EQ(FindForeignRouteEnd("R17/a", {11, 16}), std::nullopt);
-  EXPECT_EQ(FindForeignRouteEnd("R17/a", {12, 16}), "R170");
-  EXPECT_EQ(FindForeignRouteEnd("no route", {13, 16}), std::nullopt);
+  EXPECT_EQ(find_shard("no route"), std::vector<std::uint32_t>{11});
+  EXPECT_EQ(FindForeignRouteEnd("R17/a", {10, 16}), std::nullopt);
+  EXPECT_EQ(FindForeignRouteEnd("R17/a", {11, 16}), "R170");
+  EXPECT_EQ(FindForeignRouteEnd("no route", {12, 16}), std::nullopt);
 }
 
 }  // namespace
