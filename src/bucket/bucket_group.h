@@ -111,6 +111,8 @@ class BucketGroup {
   virtual std::vector<BucketStats> ListActiveBucketStats() const = 0;
   virtual std::vector<OpenHandoff> ListOpenHandoffs() const = 0;
   virtual std::size_t GetBucketCount() const = 0;
+  // Returns the sum of ComputeBucketDigest over the buckets.
+  virtual std::uint64_t GetBoundsDigest() const = 0;
   // Returns a bounded sample of recently written keys, oldest first. Leader only.
   virtual std::vector<SampledKey> SampleRecentKeys() const = 0;
   virtual double GetWritesPerSecond() const = 0;

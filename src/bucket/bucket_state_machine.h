@@ -62,6 +62,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   std::vector<BucketStats> ListSpreadBucketStats() const override;
   std::vector<BucketStats> ListActiveBucketStats() const override;
   std::vector<OpenHandoff> ListOpenHandoffs() const override;
+  std::uint64_t GetBoundsDigest() const override { return state_.buckets.bounds_digest(); }
   std::size_t GetBucketCount() const override { return state_.buckets.size(); }
   std::vector<SampledKey> SampleRecentKeys() const override;
   double GetWritesPerSecond() const override;

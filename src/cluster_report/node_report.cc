@@ -13,6 +13,7 @@
 #include "placement/topology.h"
 #include "protocol/frame.h"
 #include "rollback/rollback_detector.h"
+#include "routing/bounds_digest.h"
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
 
@@ -206,8 +207,7 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
     DescribeData(*group, entry);
     if (request.max_buckets() > 0) DescribeBuckets(*group, request, entry);
     if (request.computes_bounds_digest() && replica->IsLeader()) {
-      entry.set_bounds_digest(
-          ComputeBoundsDigest(group->ListBuckets(KeyRange::All(), SIZE_MAX, /*reverse=*/false)));
+      entry.set_bounds_digest(group->GetBoundsDigest());
     }
     if (request.lists_handoffs()) DescribeHandoffs(*group, entry);
     if (!request.probed_regions().empty()) DescribeStoredRegions(*group, request, entry);
@@ -317,15 +317,8 @@ void ReplyWithRepairIds(const NodeContext& context, wire::NodeReport report, Rep
 }  // namespace
 
 std::uint64_t ComputeBoundsDigest(const std::vector<BucketDescriptor>& buckets) {
-  constexpr std::uint64_t kUpperSlotsFactor = 0x9e3779b97f4a7c15;
   std::uint64_t digest = 0;
-  for (const BucketDescriptor& bucket : buckets) {
-    const KeyRange range = bucket.range.Intersect(KeyRange::All());
-    // Additive over disjoint masks, like the bits themselves, but with under 32 trailing zeros.
-    const std::uint64_t bits = bucket.slots.bits();
-    const std::uint64_t weight = (bits & UINT32_MAX) + (bits >> 32) * kUpperSlotsFactor;
-    digest += (ComputeChecksum(range.high) - ComputeChecksum(range.low)) * weight;
-  }
+  for (const BucketDescriptor& bucket : buckets) digest += ComputeBucketDigest(bucket);
   return digest;
 }
 

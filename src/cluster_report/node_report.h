@@ -9,9 +9,7 @@ namespace rpstore {
 // Answers kNodeReport with the state of this node's replicas. `context` must outlive the handler.
 void RegisterNodeReportHandler(const NodeContext& context);
 
-// Sums, over `buckets` and their slots, the difference of the hashes of the two bounds. A shared
-// bound cancels, so the digests of groups that tile the key space add up to that of one bucket
-// which covers it.
+// Returns the sum of ComputeBucketDigest over `buckets`.
 std::uint64_t ComputeBoundsDigest(const std::vector<BucketDescriptor>& buckets);
 
 // Equal on two nodes if their gossip lists the same nodes.

@@ -1,6 +1,7 @@
 #include "bucket/state/bucket_table.h"
 
 #include "base/error.h"
+#include "routing/bounds_digest.h"
 
 namespace rpstore::bucket {
 namespace {
@@ -78,8 +79,16 @@ std::vector<const OwnedBucket*> BucketTable::ListActiveBuckets(TimePoint now) co
   return {active_buckets_.begin(), active_buckets_.end()};
 }
 
+void BucketTable::SetLowBound(OwnedBucket& bucket, const std::string& low) {
+  bounds_digest_ -= ComputeBucketDigest(bucket.descriptor);
+  bucket.descriptor.range.low = low;
+  bounds_digest_ += ComputeBucketDigest(bucket.descriptor);
+}
+
 void BucketTable::SetSlots(OwnedBucket& bucket, SlotMask slots) {
+  bounds_digest_ -= ComputeBucketDigest(bucket.descriptor);
   bucket.descriptor.slots = slots;
+  bounds_digest_ += ComputeBucketDigest(bucket.descriptor);
   if (slots.IsAll()) {
     spread_buckets_.erase(&bucket);
   } else {
@@ -92,7 +101,8 @@ OwnedBucket& BucketTable::AddBucket(OwnedBucket bucket) {
   std::string high = bucket.descriptor.range.high;
   bound_bytes_ += CountBoundBytes(high);
   OwnedBucket& added = buckets_.emplace(std::move(high), std::move(bucket)).first->second;
-  SetSlots(added, added.descriptor.slots);
+  bounds_digest_ += ComputeBucketDigest(added.descriptor);
+  if (!added.descriptor.slots.IsAll()) spread_buckets_.insert(&added);
   if (added.is_active) active_buckets_.insert(&added);
   return added;
 }
@@ -101,6 +111,7 @@ void BucketTable::RemoveBuckets(const KeyRange& range) {
   const auto end = buckets_.upper_bound(range.high);
   for (auto entry = buckets_.upper_bound(range.low); entry != end; entry = buckets_.erase(entry)) {
     bound_bytes_ -= CountBoundBytes(entry->first);
+    bounds_digest_ -= ComputeBucketDigest(entry->second.descriptor);
     spread_buckets_.erase(&entry->second);
     active_buckets_.erase(&entry->second);
   }

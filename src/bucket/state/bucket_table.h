@@ -81,6 +81,8 @@ class BucketTable {
   std::size_t size() const { return buckets_.size(); }
   // Returns the total size of the buckets' high bounds, without the end key.
   std::uint64_t bound_bytes() const { return bound_bytes_; }
+  // Returns the sum of ComputeBucketDigest over the buckets.
+  std::uint64_t bounds_digest() const { return bounds_digest_; }
 
   // These two return subsets in ascending order, in a time that depends only on their size.
   // Returns the buckets that lack a slot.
@@ -92,6 +94,8 @@ class BucketTable {
     if (!std::exchange(bucket.is_active, true)) active_buckets_.insert(&bucket);
   }
 
+  // Only these two may change the region of a bucket.
+  void SetLowBound(OwnedBucket& bucket, const std::string& low);
   void SetSlots(OwnedBucket& bucket, SlotMask slots);
   OwnedBucket& AddBucket(OwnedBucket bucket);
   // Removes the buckets of `range`, which consists of whole buckets.
@@ -103,6 +107,7 @@ class BucketTable {
   Subset spread_buckets_;
   mutable Subset active_buckets_;
   std::uint64_t bound_bytes_ = 0;
+  std::uint64_t bounds_digest_ = 0;
 };
 
 }  // namespace rpstore::bucket

@@ -69,7 +69,7 @@ Status ApplyMerge(ApplyContext& context, const std::string& key) {
     return {StatusCode::kInvalidArgument, "the buckets at the merge key have different slots"};
   }
   state.buckets.RemoveBuckets(left.descriptor.range);
-  right->descriptor.range.low = left.descriptor.range.low;
+  state.buckets.SetLowBound(*right, left.descriptor.range.low);
   right->descriptor.epoch = std::max(left.descriptor.epoch, right->descriptor.epoch) + 1;
   right->removals.AddRemovals(left.removals, left.descriptor.range);
   right->writers.Merge(left.writers);

@@ -46,7 +46,7 @@ void CutBucket(GroupState& state, const std::string& key) {
   OwnedBucket left = *right;
   left.descriptor.range.high = key;
   left.descriptor.range.high.shrink_to_fit();  // The previous bound may be the 1 KiB end key.
-  right->descriptor.range.low = key;
+  state.buckets.SetLowBound(*right, key);
   left.removals.ClipTo(left.descriptor.range);
   right->removals.ClipTo(right->descriptor.range);
   state.buckets.AddBucket(std::move(left));

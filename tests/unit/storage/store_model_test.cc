@@ -129,7 +129,13 @@ class ModelRun {
   void AdvanceTime() {
     harness_.world().RunFor(milliseconds(DrawBelow(DrawBelow(30) == 0 ? 20000 : 10)));
   }
-  void AddBoundary() { store().AddBoundary(boundaries_.emplace_back(DrawKey())); }
+  void AddBoundary() {
+    const std::string& key = boundaries_.emplace_back(DrawKey());
+    store().AddBoundary(key);
+    // The total is maintained incrementally, and the parts are not.
+    EXPECT_EQ(store().EstimateBytes(KeyRange::All()),
+              store().EstimateBytes({"", key}) + store().EstimateBytes({key, GetEndKey()}));
+  }
   void RemoveBoundary() {
     if (!boundaries_.empty()) store().RemoveBoundary(boundaries_[DrawBelow(boundaries_.size())]);
   }
