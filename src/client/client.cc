@@ -15,6 +15,7 @@
 #include "client/client_workers.h"
 #include "client/context.h"
 #include "client/deadline_writes.h"
+#include "client/generated_writes.h"
 #include "client/held_results.h"
 #include "client/rpc/cluster_binding.h"
 #include "runtime/event_loop.h"
@@ -364,6 +365,17 @@ void DeadlineWrites::EraseRangeAsync(Client& client, KeyRegion region, TimePoint
 void DeadlineWrites::WriteAsync(Client& client, client::CallQueue::Mutations mutations,
                                 TimePoint deadline, client::CallQueue::Done done) {
   client.implementation_->SubmitWrite(std::move(mutations), std::move(done), deadline);
+}
+
+void GeneratedWrites::WriteAsync(Client& client, std::function<std::vector<Mutation>()> generate,
+                                 std::function<void(std::vector<Status>)> done) {
+  Client::Implementation& implementation = *client.implementation_;
+  implementation.Submit(std::function<void(Status)>(),
+                        [&implementation, generate = std::move(generate), done = std::move(done)](
+                            ClientCore& /*core*/, auto completion) mutable {
+                          implementation.SubmitWrite(generate(), std::move(done));
+                          completion(Status::Ok());
+                        });
 }
 
 void Client::WriteAsync(std::vector<Mutation> mutations,

@@ -20,7 +20,9 @@ Status ValidateEntries(const BlockHeader& header, std::span<const Entry> entries
   return Status::Ok();
 }
 
-Status DecodeListedBlock(const ListedBlock& listed, DecodedEntries& output) {
+// Decoding one block at a time keeps the output in the processor's cache.
+Status ValidateBlock(const ListedBlock& listed) {
+  DecodedEntries output;
   const auto entries = VerifyBlock(listed.block).and_then([&](const BlockHeader& header) {
     return DecodeVerifiedBlock(header, {}, output);
   });
@@ -38,7 +40,9 @@ std::string EncodeBlockList(std::span<const Entry> entries) {
 }
 
 Result<ListedBlocks> ParseBlockList(std::string_view list) {
+  constexpr std::size_t kUsualBlockCount = 16;
   ListedBlocks blocks;
+  blocks.reserve(kUsualBlockCount);
   format::ByteReader reader(list);
   do {
     const std::string_view start = reader.remaining();
@@ -60,16 +64,24 @@ Result<ListedBlocks> ParseBlockList(std::string_view list) {
   return blocks;
 }
 
-Result<DecodedEntries> DecodeBlockList(std::span<const ListedBlock> blocks) {
-  DecodedEntries decoded;
-  decoded.entries.reserve(CountListRecords(blocks));
+Status ValidateBlockList(std::span<const ListedBlock> blocks) {
   for (std::size_t index = 0; index < blocks.size(); ++index) {
-    if (const Status status = DecodeListedBlock(blocks[index], decoded); !status.ok()) {
-      return MakeError(StatusCode::kInvalidArgument, "block {} of a block list: {}", index,
-                       status.message());
+    if (const Status status = ValidateBlock(blocks[index]); !status.ok()) {
+      return MakeStatus(StatusCode::kInvalidArgument, "block {} of a block list: {}", index,
+                        status.message());
     }
   }
-  return decoded;
+  return Status::Ok();
+}
+
+void VisitListedRecords(std::span<const ListedBlock> blocks, const DecodeOptions& options,
+                        absl::FunctionRef<void(const Entry&)> visit) {
+  for (const ListedBlock& listed : blocks) {
+    DecodedEntries decoded;
+    const std::span<const Entry> entries =
+        DecodeVerifiedBlock(listed.header, options, decoded).value();
+    for (const Entry& entry : entries) visit(entry);
+  }
 }
 
 std::string_view GetListBytes(std::span<const ListedBlock> blocks) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <span>
 #include <string>
@@ -24,7 +24,7 @@ struct ListedBlock {
 };
 
 // Views into a block list. Never empty.
-using ListedBlocks = absl::InlinedVector<ListedBlock, 1>;
+using ListedBlocks = std::vector<ListedBlock>;
 
 // `entries` must not be empty, and must have ascending keys and no tombstone.
 std::string EncodeBlockList(std::span<const Entry> entries);
@@ -34,7 +34,10 @@ Result<ListedBlocks> ParseBlockList(std::string_view list);
 
 // Verifies and decodes untrusted blocks. Returns kInvalidArgument unless all keys ascend, every key
 // and value is within its limits, no entry is a tombstone, and each header describes its payload.
-Result<DecodedEntries> DecodeBlockList(std::span<const ListedBlock> blocks);
+Status ValidateBlockList(std::span<const ListedBlock> blocks);
+// Calls `visit` for each record of validated blocks, in order. A record is valid during its call.
+void VisitListedRecords(std::span<const ListedBlock> blocks, const DecodeOptions& options,
+                        absl::FunctionRef<void(const Entry&)> visit);
 
 // These require adjacent elements of one list, at least one.
 std::string_view GetListBytes(std::span<const ListedBlock> blocks);

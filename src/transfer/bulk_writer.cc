@@ -2,9 +2,11 @@
 
 #include <absl/algorithm/container.h>
 
+#include <span>
 #include <thread>
 
 #include "base/error.h"
+#include "client/generated_writes.h"
 
 namespace rpstore {
 namespace {
@@ -46,6 +48,10 @@ bool HasOwnerAnswered(const ClientStats& stats) {
 
 }  // namespace
 
+BulkWriter::~BulkWriter() {
+  for (const Batch& sent : sent_batches_) sent.statuses.wait();
+}
+
 Status BulkWriter::Add(std::string key, std::string value, std::uint64_t tag) {
   if (kind_ == Mutation::Kind::kPut) open_batch_.key_hashes.insert(absl::HashOf(key));
   open_batch_.size_bytes += key.size() + value.size();
@@ -75,10 +81,12 @@ Status BulkWriter::SendOpenBatch() {
   sent_key_hashes_.insert(open_batch_.key_hashes.begin(), open_batch_.key_hashes.end());
   const auto promise = std::make_shared<std::promise<std::vector<Status>>>();
   open_batch_.statuses = promise->get_future();
-  client_.WriteAsync(open_batch_.mutations, [promise](std::vector<Status> statuses) {
-    promise->set_value(std::move(statuses));
-  });
-  sent_batches_.push_back(std::exchange(open_batch_, {}));
+  // A sent batch is not changed or destroyed before its statuses have arrived.
+  const std::span<const Mutation> mutations =
+      sent_batches_.emplace_back(std::exchange(open_batch_, {})).mutations;
+  GeneratedWrites::WriteAsync(
+      client_, [mutations] { return std::vector(mutations.begin(), mutations.end()); },
+      [promise](std::vector<Status> statuses) { promise->set_value(std::move(statuses)); });
   return Status::Ok();
 }
 

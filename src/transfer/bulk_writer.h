@@ -24,6 +24,11 @@ class BulkWriter {
   BulkWriter(Client& client, Mutation::Kind kind, FailureHandler on_failure)
       : client_(client), kind_(kind), on_failure_(std::move(on_failure)) {}
 
+  BulkWriter(const BulkWriter&) = delete;
+  BulkWriter& operator=(const BulkWriter&) = delete;
+  // Waits for the batches that were sent.
+  ~BulkWriter();
+
   // `on_stored` receives the key of each record that stored_count() counts.
   void SetStoredHandler(std::function<void(std::string_view key)> on_stored) {
     on_stored_ = std::move(on_stored);

@@ -24,7 +24,11 @@ void CheckPartialDecoding(const ListedBlock& listed, std::span<const Entry> entr
   RP_CHECK(DoKernelsAgree(listed.header, {}));
 }
 
-void CheckAcceptedList(const ListedBlocks& blocks, std::span<const Entry> entries) {
+void CheckAcceptedList(const ListedBlocks& blocks) {
+  DecodedEntries decoded;
+  for (const ListedBlock& listed : blocks)
+    RP_CHECK(DecodeVerifiedBlock(listed.header, {}, decoded).has_value());
+  std::span<const Entry> entries = decoded.entries;
   RP_CHECK(entries.size() == CountListRecords(blocks));
   RP_CHECK(CountRawBytes(entries) == CountListRawBytes(blocks));
   RP_CHECK(std::ranges::adjacent_find(entries, std::greater_equal(), &Entry::key) == entries.end());
@@ -45,8 +49,6 @@ void CheckAcceptedList(const ListedBlocks& blocks, std::span<const Entry> entrie
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const auto blocks = rpstore::ParseBlockList({reinterpret_cast<const char*>(data), size});
   if (!blocks || rpstore::CountListRawBytes(*blocks) > rpstore::kMaxBlockListRawBytes) return 0;
-  if (const auto decoded = rpstore::DecodeBlockList(*blocks)) {
-    rpstore::CheckAcceptedList(*blocks, decoded->entries);
-  }
+  if (rpstore::ValidateBlockList(*blocks).ok()) rpstore::CheckAcceptedList(*blocks);
   return 0;
 }

@@ -19,46 +19,36 @@ bool HasStorableSize(const ListedBlock& listed) {
 
 // Hashes the keys only if the group lacks a slot of `bounds`.
 SlotMask FindRequiredSlots(const BucketTable& buckets, const KeyRange& bounds,
-                           std::span<const Entry> records) {
+                           std::span<const ListedBlock> blocks) {
   if (buckets.IsOwned(bounds, SlotMask::All())) return SlotMask::All();
   SlotMask slots = SlotMask::None();
-  for (const Entry& record : records) slots |= SlotMask::ForKey(record.key);
+  VisitListedRecords(blocks, {.skips_values = true},
+                     [&slots](const Entry& record) { slots |= SlotMask::ForKey(record.key); });
   return slots;
 }
 
 struct BlockPlanner {
-  // Bisects `blocks`, whose records are `records`. `mutation` has the kind and the first sequence
-  // number.
-  void PlanBlocks(MutationView mutation, std::span<const ListedBlock> blocks,
-                  std::span<const Entry> records) {
-    if (TryEmitBlocks(mutation, blocks, records)) return;
-    if (blocks.size() == 1) {
-      for (std::size_t index = 0; index < records.size(); ++index) {
-        emit(MakeRecordMutation(mutation, index, records[index]));
-      }
-      return;
-    }
+  // Bisects `blocks`. `mutation` has their kind and their first sequence number.
+  void PlanBlocks(MutationView mutation, std::span<const ListedBlock> blocks) {
+    mutation.key = blocks.front().header.first_key;
+    mutation.value = GetListBytes(blocks);
+    if (TryEmitBlocks(mutation, blocks)) return;
+    if (blocks.size() == 1) return VisitRecordMutations(mutation, emit);
     const auto first_half = blocks.first(blocks.size() / 2);
-    const std::size_t record_count = CountListRecords(first_half);
-    PlanBlocks(mutation, first_half, records.first(record_count));
-    mutation.sequence += record_count;
-    PlanBlocks(mutation, blocks.subspan(first_half.size()), records.subspan(record_count));
+    PlanBlocks(mutation, first_half);
+    mutation.sequence += CountListRecords(first_half);
+    PlanBlocks(mutation, blocks.subspan(first_half.size()));
   }
 
-  bool TryEmitBlocks(MutationView mutation, std::span<const ListedBlock> blocks,
-                     std::span<const Entry> records) {
+  bool TryEmitBlocks(MutationView mutation, std::span<const ListedBlock> blocks) {
     if (state.cluster_version < ClusterVersion::kRelease07 ||
         !absl::c_all_of(blocks, HasStorableSize)) {
       return false;
     }
     const KeyRange bounds = GetListBounds(blocks);
-    mutation.key = blocks.front().header.first_key;
-    mutation.value = GetListBytes(blocks);
-    mutation.slots = FindRequiredSlots(state.buckets, bounds, records);
-    if (state.GetWriteAccess(mutation) != WriteAccess::kAllowed ||
-        !state.store->IsRangeEmpty(bounds) || has_pending_write(bounds)) {
-      return false;
-    }
+    if (!state.store->IsRangeEmpty(bounds) || has_pending_write(bounds)) return false;
+    mutation.slots = FindRequiredSlots(state.buckets, bounds, blocks);
+    if (state.GetWriteAccess(mutation) != WriteAccess::kAllowed) return false;
     emit(mutation);
     has_emitted_blocks = true;
     return true;
@@ -72,12 +62,12 @@ struct BlockPlanner {
 
 }  // namespace
 
-Result<DecodedWrite> DecodedWrite::Decode(const wire::WriteRequest& request) {
-  DecodedWrite write;
+Result<ValidatedWrite> ValidatedWrite::Validate(const wire::WriteRequest& request) {
+  ValidatedWrite write;
   std::size_t block_record_count = 0;
   std::size_t raw_bytes = 0;
   for (const wire::Mutation& message : request.mutations()) {
-    DecodedMutation& mutation = write.mutations_.emplace_back();
+    ValidatedMutation& mutation = write.mutations_.emplace_back();
     mutation.view = MutationView::FromWire(message);
     if (!mutation.view.HasBlocks()) {
       ++write.record_count_;
@@ -98,24 +88,23 @@ Result<DecodedWrite> DecodedWrite::Decode(const wire::WriteRequest& request) {
       return MakeError(StatusCode::kInvalidArgument,
                        "the key or sequence number of a mutation does not match its blocks");
     }
-    Result<DecodedEntries> records = DecodeBlockList(*blocks);
-    if (!records) return MakeError(records.error());
+    if (Status status = ValidateBlockList(*blocks); !status.ok())
+      return MakeError(std::move(status));
     mutation.blocks = std::move(*blocks);
-    mutation.records = std::move(*records);
   }
   write.record_count_ += block_record_count;
   return write;
 }
 
-bool DecodedWrite::PlanMutations(const GroupState& state,
-                                 absl::FunctionRef<bool(const KeyRange&)> has_pending_write,
-                                 absl::FunctionRef<void(const MutationView&)> emit) const {
+bool ValidatedWrite::PlanMutations(const GroupState& state,
+                                   absl::FunctionRef<bool(const KeyRange&)> has_pending_write,
+                                   absl::FunctionRef<void(const MutationView&)> emit) const {
   BlockPlanner planner{state, has_pending_write, emit};
-  for (const DecodedMutation& mutation : mutations_) {
+  for (const ValidatedMutation& mutation : mutations_) {
     if (mutation.blocks.empty()) {
       emit(mutation.view);
     } else {
-      planner.PlanBlocks(mutation.view, mutation.blocks, mutation.records.entries);
+      planner.PlanBlocks(mutation.view, mutation.blocks);
     }
   }
   return planner.has_emitted_blocks;

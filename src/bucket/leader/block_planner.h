@@ -8,12 +8,12 @@
 
 namespace rpstore::bucket {
 
-// The mutations of one request, with their block lists verified and decoded. It points into the
+// The mutations of one request, with their block lists validated. It points into the
 // request.
-class DecodedWrite {
+class ValidatedWrite {
  public:
   // Returns kInvalidArgument if a block list is malformed, or all together exceed their limits.
-  static Result<DecodedWrite> Decode(const wire::WriteRequest& request);
+  static Result<ValidatedWrite> Validate(const wire::WriteRequest& request);
 
   std::size_t record_count() const { return record_count_; }
 
@@ -25,13 +25,12 @@ class DecodedWrite {
                      absl::FunctionRef<void(const MutationView&)> emit) const;
 
  private:
-  struct DecodedMutation {
+  struct ValidatedMutation {
     MutationView view;
     ListedBlocks blocks;  // Empty unless it is a block mutation.
-    DecodedEntries records;
   };
 
-  std::vector<DecodedMutation> mutations_;
+  std::vector<ValidatedMutation> mutations_;
   std::size_t record_count_ = 0;
 };
 

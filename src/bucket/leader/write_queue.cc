@@ -97,12 +97,12 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
 
 void WriteQueue::WriteBlocks(const wire::WriteRequest& request, const RequestStamp& stamp,
                              PendingWrite write) {
-  const Result<DecodedWrite> decoded = DecodedWrite::Decode(request);
-  if (!decoded) {
-    write.DecideRemaining({decoded.error().code(), decoded.error().message().c_str()});
+  const Result<ValidatedWrite> validated = ValidatedWrite::Validate(request);
+  if (!validated) {
+    write.DecideRemaining({validated.error().code(), validated.error().message().c_str()});
     return SendReply(write);
   }
-  write.codes.resize(decoded->record_count());
+  write.codes.resize(validated->record_count());
   BeginRequest(stamp);
   std::size_t index = 0;
   const auto add_mutation = [&](const MutationView& mutation) {
@@ -113,7 +113,7 @@ void WriteQueue::WriteBlocks(const wire::WriteRequest& request, const RequestSta
     while (refusal && index < end_index) write.Decide(index++, *refusal);
     index = end_index;
   };
-  const bool keeps_blocks = decoded->PlanMutations(
+  const bool keeps_blocks = validated->PlanMutations(
       context_.state, [this](const KeyRange& range) { return HasPendingWrite(range); },
       add_mutation);
   // The next attempt of a misdirected or held write may find an empty range.

@@ -1,7 +1,5 @@
 #include "bucket/state/block_mutation.h"
 
-#include <absl/algorithm/container.h>
-
 #include "base/error.h"
 #include "storage/table/key_filter.h"
 
@@ -19,31 +17,26 @@ std::size_t CountRecords(const MutationView& mutation) {
   return mutation.HasBlocks() ? CountListRecords(ListBlocks(mutation)) : 1;
 }
 
-MutationView MakeRecordMutation(const MutationView& mutation, std::size_t index,
-                                const Entry& entry) {
-  const bool is_insert = mutation.kind == wire::Mutation::INSERT_BLOCKS;
-  return {is_insert ? wire::Mutation::INSERT : wire::Mutation::PUT, mutation.sequence + index,
-          entry.key, entry.value};
-}
-
 void VisitRecordMutations(const MutationView& mutation,
                           absl::FunctionRef<void(const MutationView&)> visit) {
   if (!mutation.HasBlocks()) return visit(mutation);
-  const DecodedEntries decoded = DecodeBlockList(ListBlocks(mutation)).value();
-  for (std::size_t index = 0; index < decoded.entries.size(); ++index) {
-    visit(MakeRecordMutation(mutation, index, decoded.entries[index]));
-  }
+  const wire::Mutation::Kind kind =
+      mutation.kind == wire::Mutation::INSERT_BLOCKS ? wire::Mutation::INSERT : wire::Mutation::PUT;
+  std::uint64_t sequence = mutation.sequence;
+  VisitListedRecords(ListBlocks(mutation), {}, [&](const Entry& entry) {
+    visit({kind, sequence++, entry.key, entry.value});
+  });
 }
 
 bool HasRecordBefore(std::span<const ListedBlock> blocks, Timestamp cutoff) {
   const storage::KeyFilter filter{.min_time = cutoff};
-  return absl::c_any_of(blocks, [&](const ListedBlock& listed) {
-    if (!filter.MayHideKeys(listed.header.first_key, listed.header.last_key)) return false;
-    DecodedEntries decoded;
-    const std::span<const Entry> entries =
-        DecodeVerifiedBlock(listed.header, {.skips_values = true}, decoded).value();
-    return absl::c_any_of(entries, [&](const Entry& entry) { return filter.IsExpired(entry.key); });
-  });
+  bool has_record = false;
+  for (const ListedBlock& listed : blocks) {
+    if (!filter.MayHideKeys(listed.header.first_key, listed.header.last_key)) continue;
+    VisitListedRecords({&listed, 1}, {.skips_values = true},
+                       [&](const Entry& entry) { has_record |= filter.IsExpired(entry.key); });
+  }
+  return has_record;
 }
 
 void StoreBlocks(RecordStore& store, const MutationView& mutation, const Slice& entry,

@@ -17,9 +17,6 @@ KeyRegion GetBlockRegion(const MutationView& mutation);
 // Returns the number of outcomes of `mutation`, which may be of any kind.
 std::size_t CountRecords(const MutationView& mutation);
 
-// Returns the write of one record of `mutation`.
-MutationView MakeRecordMutation(const MutationView& mutation, std::size_t index,
-                                const Entry& entry);
 // Calls `visit` for the write of each record. A mutation without blocks is passed on unchanged.
 void VisitRecordMutations(const MutationView& mutation,
                           absl::FunctionRef<void(const MutationView&)> visit);

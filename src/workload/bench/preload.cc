@@ -4,6 +4,7 @@
 #include <deque>
 #include <future>
 #include <mutex>
+#include <span>
 
 #include "base/error.h"
 #include "workload/parcel/arrival_schedule.h"
@@ -49,7 +50,7 @@ bool IsRetryable(StatusCode code) {
 class StreamLoader {
  public:
   StreamLoader(const Dataset& dataset, StoreClient& client, const LoaderOptions& options)
-      : formatter_(dataset), client_(client), options_(options) {}
+      : dataset_(dataset), client_(client), options_(options) {}
 
   // Returns once all records are acknowledged.
   Result<Measurements> LoadSources(const std::vector<RecordSource>& sources) {
@@ -72,7 +73,7 @@ class StreamLoader {
   struct Stream {
     const RecordSource& source;
     std::size_t batch_records = 0;
-    std::deque<ParcelRecord> records;  // Not yet acknowledged. The pending batch comes first.
+    std::vector<ParcelRecord> records;  // Not yet acknowledged. The pending batch comes first.
     // The answer to the last batch.
     std::vector<Status> statuses;
     Clock::duration latency{};
@@ -84,20 +85,26 @@ class StreamLoader {
       if (records.empty()) break;
       stream.records.insert(stream.records.end(), records.begin(), records.end());
     }
-    std::vector<Mutation> batch(std::min(stream.records.size(), stream.batch_records));
-    if (batch.empty()) return;
-    for (std::size_t index = 0; index < batch.size(); ++index) {
-      batch[index] = formatter_.MakeInsert(stream.records[index]);
-    }
+    if (stream.records.empty()) return;
+    const auto make_batch = [this, &stream] {
+      RecordFormatter formatter(dataset_);
+      const std::size_t record_count = std::min(stream.records.size(), stream.batch_records);
+      std::vector<Mutation> batch;
+      batch.reserve(record_count);
+      for (const ParcelRecord& record : std::span(stream.records).first(record_count)) {
+        batch.push_back(formatter.MakeInsert(record));
+      }
+      return batch;
+    };
     ++pending_count_;
-    client_.InsertBatch(std::move(batch),
-                        [this, &stream, send_time = Clock::now()](std::vector<Status> statuses) {
-                          stream.statuses = std::move(statuses);
-                          stream.latency = Clock::now() - send_time;
-                          const std::lock_guard lock(mutex_);
-                          answered_streams_.push_back(&stream);
-                          answer_available_.notify_one();
-                        });
+    client_.InsertGeneratedBatch(
+        make_batch, [this, &stream, send_time = Clock::now()](std::vector<Status> statuses) {
+          stream.statuses = std::move(statuses);
+          stream.latency = Clock::now() - send_time;
+          const std::lock_guard lock(mutex_);
+          answered_streams_.push_back(&stream);
+          answer_available_.notify_one();
+        });
   }
 
   std::vector<Stream*> WaitForAnswers() {
@@ -111,14 +118,16 @@ class StreamLoader {
   bool ApplyStatuses(Stream& stream) {
     const bool has_timed_out = Clock::now() - last_progress_time_ > options_.timeout;
     std::vector<ParcelRecord> failed_records;
+    auto record = stream.records.begin();
     for (const Status& status : stream.statuses) {
       if (!status.ok()) {
-        failed_records.push_back(stream.records.front());
+        failed_records.push_back(*record);
         measurements_.AddError("preload", failed_records.back().id.route, status);
         if (has_timed_out || !IsRetryable(status.code())) error_ = status;
       }
-      stream.records.pop_front();
+      ++record;
     }
+    stream.records.erase(stream.records.begin(), record);
     stream.records.insert(stream.records.begin(), failed_records.begin(), failed_records.end());
     measurements_.counters["preloaded_records"] += stream.statuses.size() - failed_records.size();
     if (failed_records.size() < stream.statuses.size()) last_progress_time_ = Clock::now();
@@ -131,7 +140,7 @@ class StreamLoader {
     return failed_records.empty();
   }
 
-  RecordFormatter formatter_;
+  const Dataset& dataset_;
   StoreClient& client_;
   const LoaderOptions options_;
   std::size_t pending_count_ = 0;

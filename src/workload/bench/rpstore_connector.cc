@@ -1,6 +1,7 @@
 #include "workload/bench/rpstore_connector.h"
 
 #include "base/error.h"
+#include "client/generated_writes.h"
 
 namespace rpstore::workload {
 namespace {
@@ -15,6 +16,10 @@ class RpstoreClient final : public StoreClient {
   void InsertBatch(std::vector<Mutation> records,
                    std::function<void(std::vector<Status>)> done) override {
     client_->WriteAsync(std::move(records), std::move(done));
+  }
+  void InsertGeneratedBatch(std::function<std::vector<Mutation>()> generate,
+                            std::function<void(std::vector<Status>)> done) override {
+    GeneratedWrites::WriteAsync(*client_, std::move(generate), std::move(done));
   }
   void Scan(ScanOptions range, std::function<void(Result<ScanResult>)> done) override {
     client_->ScanAsync(std::move(range), std::move(done));

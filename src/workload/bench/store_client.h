@@ -18,6 +18,11 @@ class StoreClient {
   virtual void Insert(Mutation record, std::function<void(Status)> done) = 0;
   virtual void InsertBatch(std::vector<Mutation> records,
                            std::function<void(std::vector<Status>)> done) = 0;
+  // `generate` runs once, on any thread, before `done`.
+  virtual void InsertGeneratedBatch(std::function<std::vector<Mutation>()> generate,
+                                    std::function<void(std::vector<Status>)> done) {
+    InsertBatch(generate(), std::move(done));
+  }
   // `range` has both bounds, no limit, and is not reversed.
   virtual void Scan(ScanOptions range, std::function<void(Result<ScanResult>)> done) = 0;
   // May block.

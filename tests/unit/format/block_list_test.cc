@@ -14,14 +14,9 @@
 namespace rpstore {
 namespace {
 
-Result<DecodedEntries> DecodeList(std::string_view list) {
-  return ParseBlockList(list).and_then(
-      [](const ListedBlocks& blocks) { return DecodeBlockList(blocks); });
-}
-
-StatusCode GetDecodeCode(std::string_view list) {
-  const Result<DecodedEntries> decoded = DecodeList(list);
-  return decoded ? StatusCode::kOk : decoded.error().code();
+StatusCode GetValidationCode(std::string_view list) {
+  const Result<ListedBlocks> blocks = ParseBlockList(list);
+  return (blocks ? ValidateBlockList(*blocks) : blocks.error()).code();
 }
 
 std::string MakeElement(std::string_view block) {
@@ -48,15 +43,19 @@ TEST(BlockListTest, RandomListsRoundTripAndAnyChangedByteIsRefused) {
     for (const auto& [key, value] : records) entries.push_back({key, value});
     std::string list = EncodeBlockList(entries);
     const ListedBlocks blocks = ParseBlockList(list).value();
-    EXPECT_EQ(DecodeBlockList(blocks).value().entries, entries);
+    ASSERT_TRUE(ValidateBlockList(blocks).ok());
+    std::map<std::string, std::string> visited;
+    VisitListedRecords(blocks, {},
+                       [&](const Entry& entry) { visited.emplace(entry.key, entry.value); });
+    EXPECT_EQ(visited, records);
     EXPECT_EQ(GetListBytes(blocks), list);
     EXPECT_EQ(CountListRecords(blocks), entries.size());
     EXPECT_EQ(CountListRawBytes(blocks), CountRawBytes(entries));
     EXPECT_EQ(GetListBounds(blocks),
               (KeyRange{records.begin()->first, records.rbegin()->first + '\0'}));
-    EXPECT_EQ(GetDecodeCode(list.substr(0, list.size() - 1)), StatusCode::kInvalidArgument);
+    EXPECT_EQ(GetValidationCode(list.substr(0, list.size() - 1)), StatusCode::kInvalidArgument);
     list[random() % list.size()] ^= static_cast<char>(1 + random() % 255);
-    EXPECT_EQ(GetDecodeCode(list), StatusCode::kInvalidArgument);
+    EXPECT_EQ(GetValidationCode(list), StatusCode::kInvalidArgument);
   }
 }
 
@@ -69,7 +68,7 @@ TEST(BlockListTest, RefusesBlocksWithValidChecksumsThatNoWriteCouldProduce) {
     change(header);
     return MakeElement(SerializeBlock(header));
   };
-  ASSERT_EQ(GetDecodeCode(forge_header([](BlockHeader& /*header*/) {})), StatusCode::kOk);
+  ASSERT_EQ(GetValidationCode(forge_header([](BlockHeader& /*header*/) {})), StatusCode::kOk);
   const std::map<std::string, std::string> lists = {
       {"no block", ""},
       {"tombstone", MakeList({{"a", "1"}, {"b", "", /*tombstone=*/true}})},
@@ -84,7 +83,7 @@ TEST(BlockListTest, RefusesBlocksWithValidChecksumsThatNoWriteCouldProduce) {
       {"tombstone count", forge_header([](BlockHeader& header) { ++header.tombstone_count; })},
       {"raw size", forge_header([](BlockHeader& header) { ++header.raw_bytes; })}};
   for (const auto& [name, list] : lists) {
-    EXPECT_EQ(GetDecodeCode(list), StatusCode::kInvalidArgument) << name;
+    EXPECT_EQ(GetValidationCode(list), StatusCode::kInvalidArgument) << name;
   }
 }
 
