@@ -152,9 +152,9 @@ std::shared_ptr<TermCheck> ScanFetcher::PrepareTermCheck(const PlannedRequest& p
                                                          absl::flat_hash_set<NodeId>& recipients) {
   if (plan.leader_read_groups.empty()) return nullptr;
   auto check = std::make_shared<TermCheck>();
-  // Gets and wide scans are too numerous for two further messages each.
-  const bool asks_both_followers =
-      is_client_established_ && !options_.is_point_read && (plan.is_stripe || !IsLarge());
+  // Gets, wide scans and change windows are too numerous for two further messages each.
+  const bool asks_both_followers = is_client_established_ && !options_.is_point_read &&
+                                   options_.window == nullptr && (plan.is_stripe || !IsLarge());
   for (const GroupId group : plan.leader_read_groups)
     check->AddClaims(context_, group, asks_both_followers, recipients, message);
   if (message.stripe_bytes() == 0) return check;
