@@ -16,6 +16,7 @@ constexpr std::uint64_t kScansPerInsertBatch = 2;
 
 void MeasureInserts(benchmark::State& state) {
   StoreDriver driver(state.range(1) << 10);
+  driver.EnableCommitTimes(state.range(2));
   const auto record_count = static_cast<double>(state.range(0)) * 1e6;
   double loop_seconds = 0;
   while (state.KeepRunning()) {
@@ -61,13 +62,27 @@ void MeasureScans(benchmark::State& state) {
   state.counters["wire_bytes"] = encoded_bytes / state.iterations();
 }
 
+// Pins and reads one bucket after the other, of which none has changed.
+void MeasureEmptyWindow(benchmark::State& state) {
+  StoreDriver driver(/*bucket_bytes=*/32 << 10);
+  driver.EnableCommitTimes(/*tick_ms=*/50);
+  while (driver.inserted_count() < kScanStoreRecords)
+    driver.InsertRecords(driver.GenerateInserts());
+  driver.FinishCompaction();
+  std::size_t bucket_count = 0;
+  while (state.KeepRunning()) bucket_count = driver.ReadUnchangedBuckets();
+  state.counters["buckets"] = static_cast<double>(bucket_count);
+  ReportTimePerRecord(state, static_cast<double>(bucket_count));
+}
+
+BENCHMARK(MeasureEmptyWindow)->Name("EmptyWindow")->Iterations(20);
 BENCHMARK(MeasureInserts)
     ->Name("Insert")
-    ->ArgNames({"millions", "bucket_kib"})
-    ->Args({10, kDefaultBucketKib})
-    ->Args({30, kDefaultBucketKib})
-    ->Args({80, kDefaultBucketKib})
-    ->Args({10, 32})
+    ->ArgNames({"millions", "bucket_kib", "commit_tick_ms"})
+    ->ArgsProduct({{10}, {kDefaultBucketKib}, {0, 1, 50, 3'600'000}})
+    ->Args({30, kDefaultBucketKib, 0})
+    ->Args({80, kDefaultBucketKib, 0})
+    ->Args({10, 32, 0})
     ->Iterations(1);
 BENCHMARK(MeasureScans)
     ->Name("Scan")

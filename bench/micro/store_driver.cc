@@ -18,6 +18,7 @@ constexpr std::size_t kStoreCount = 6;
 constexpr std::size_t kLeaderStoreCount = 2;
 constexpr std::size_t kBucketBytesPerSplitCheck = 8 << 10;
 constexpr workload::DatasetTime kBatchInterval = workload::kDatasetSecond / 10;
+constexpr CommitTime kFirstCommitTime = 1'800'000'000'000;
 
 // As many routes as one of 16 nodes stores under the full load, with the busiest of all routes.
 workload::Dataset MakeNodeDataset() {
@@ -79,6 +80,9 @@ std::vector<Entry> StoreDriver::GenerateInserts() {
     const auto record = dataset_.GetRecord(workload::RecordId::Unpack(arrival.packed_id));
     inserts.push_back(
         {append_bytes(formatter_.FormatKey(record)), append_bytes(formatter_.FormatValue(record))});
+    if (commit_tick_ms_ == 0) continue;
+    const CommitTime time = kFirstCommitTime + record.arrival_time / 1000;
+    inserts.back().commit_time = time - time % commit_tick_ms_;
   }
   return inserts;
 }
@@ -93,6 +97,7 @@ void StoreDriver::InsertRecords(const std::vector<Entry>& inserts) {
       store.LoadKey(insert.key, [&](const Status& status) { RP_CHECK(done = status.ok()); });
       RunLoopUntil(done);
     }
+    store.SetCommitTime(insert.commit_time);
     store.Put(insert.key, insert.value);
   }
   inserted_count_ += inserts.size();
@@ -132,6 +137,22 @@ std::uint64_t StoreDriver::ReadRange(const KeyRange& range) {
     if (!done) RunLoopUntil(done);
   }
   return encoded_bytes;
+}
+
+std::size_t StoreDriver::ReadUnchangedBuckets() {
+  const ReadOptions options{.changed_after = kFirstCommitTime + time_ / 1000};
+  std::size_t bucket_count = 0;
+  for (const auto& store : stores_) {
+    const auto& boundaries = boundaries_.at(store.get());
+    for (auto high = std::next(boundaries.begin()); high != boundaries.end(); ++high) {
+      const KeyRange bucket{*std::prev(high), *high};
+      store->PinRange(bucket)->Read(bucket, options, [&](const Result<ReadResult>& result) {
+        RP_CHECK(result->covered == bucket && result->runs.empty());
+        ++bucket_count;
+      });
+    }
+  }
+  return bucket_count;
 }
 
 void StoreDriver::WaitForWorkers() {

@@ -21,6 +21,9 @@ class StoreDriver {
   explicit StoreDriver(std::uint64_t bucket_bytes);
   ~StoreDriver();
 
+  // Gives later records commit times, from a clock that advances every `tick_ms` of dataset time.
+  void EnableCommitTimes(std::uint64_t tick_ms) { commit_tick_ms_ = tick_ms; }
+
   // Returns the next records of the dataset, in order of arrival. Valid until the next call.
   std::vector<Entry> GenerateInserts();
   // Checks for and writes each record, splits full buckets, and lets background jobs complete.
@@ -30,6 +33,8 @@ class StoreDriver {
   KeyRange FindScanRange(std::uint32_t route, std::uint64_t record_count, std::uint64_t age);
   // Pins and reads all of `range`, and returns the size of the encoded result.
   std::uint64_t ReadRange(const KeyRange& range);
+  // Reads the changes of each bucket since the latest insert, and returns the number of buckets.
+  std::size_t ReadUnchangedBuckets();
 
   // Returns once the worker threads are idle.
   void WaitForWorkers();
@@ -60,6 +65,7 @@ class StoreDriver {
   std::vector<std::unique_ptr<RecordStore>> stores_;
   std::map<const RecordStore*, std::set<std::string, std::less<>>> boundaries_;
   std::string insert_bytes_;  // Contiguous, like a log entry.
+  std::uint64_t commit_tick_ms_ = 0;
   std::uint64_t inserted_count_ = 0;
   double initial_worker_seconds_ = 0;
   double max_stall_seconds_ = 0;

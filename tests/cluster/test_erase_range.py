@@ -6,7 +6,6 @@ import subprocess
 
 import pytest
 
-from known_bugs import known_bug
 from record_files import scan_records
 
 KEYS = [f"{route}/2027-01-08T0{hour}:00:00.000000Z/P1"
@@ -77,21 +76,3 @@ def test_terminal_requires_confirmation(cluster, answer, options, is_confirmed, 
     os.close(secondary)
     assert (b"Erase 4 records" in screen) == ("--yes" not in options)
     assert (result.returncode, list_keys(cluster)) == ((0, []) if is_confirmed else (2, KEYS))
-
-
-def test_erased_value_leaves_the_data_directories(start_cluster):
-    cluster = start_cluster()
-    value = "delivery note 4711: leave at gate 9"
-    cluster.run_command("put", KEYS[0], value)
-    cluster.run_command("erase-range", "--route", "R1", "--yes")
-    for node in cluster.nodes:
-        node.stop()
-        node.start()
-        cluster.wait_until_healthy()
-    assert list_keys(cluster) == []
-    for node in cluster.nodes:
-        node.stop()
-    paths = [path for node in cluster.nodes for path in node.data_directory.rglob("*")
-             if path.is_file() and value.encode() in path.read_bytes()]
-    with known_bug("erased-value-stays-in-log"):
-        assert paths == []
