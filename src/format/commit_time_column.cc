@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include <absl/container/fixed_array.h>
 #include <boost/sort/pdqsort/pdqsort.hpp>
@@ -82,26 +83,30 @@ Result<CommitTime> DecodeColumn(const Slice& block, const Slice& column, std::si
 
 Slice EncodeCommitTimes(const Slice& block, std::span<const Entry> entries) {
   if (entries.empty()) return {};
-  TimeArray times(entries.size());
-  auto end = times.begin();
-  for (const Entry& entry : entries) {
-    if (end == times.begin() || end[-1] != entry.commit_time) *end++ = entry.commit_time;
+  const CommitTime first_time = entries.front().commit_time;
+  if (std::ranges::all_of(entries,
+                          [&](const Entry& entry) { return entry.commit_time == first_time; })) {
+    return EncodeConstantCommitTimes(block, first_time);
   }
-  if (end - times.begin() == 1) return EncodeConstantCommitTimes(block, times.front());
-  boost::sort::pdqsort_branchless(times.begin(), end);
-  const std::span distinct_times(times.begin(), std::unique(times.begin(), end));
+  // Sorting each time together with its entry's position spares a search for each entry.
+  constexpr int kPositionBits = 64 - kCommitTimeBits;
+  static_assert(kMaxBlockEntries == std::size_t{1} << kPositionBits);
+  TimeArray sort_keys(entries.size());
+  for (std::size_t position = 0; position < entries.size(); ++position) {
+    sort_keys[position] = (CommitTime{entries[position].commit_time} << kPositionBits) | position;
+  }
+  boost::sort::pdqsort_branchless(sort_keys.begin(), sort_keys.end());
+  TimeArray distinct_times(entries.size());
   TimeArray indexes(entries.size());
   std::size_t time_index = 0;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    // Keys mostly arrive in order, so the time is usually the previous one or its successor.
-    const CommitTime time = entries[index].commit_time;
-    time_index += distinct_times[time_index] < time ? 1 : 0;
-    if (distinct_times[time_index] != time) {
-      time_index = std::ranges::lower_bound(distinct_times, time) - distinct_times.begin();
-    }
-    indexes[index] = time_index;
+  CommitTime time = sort_keys.front() >> kPositionBits;
+  for (const std::uint64_t sort_key : sort_keys) {
+    const CommitTime previous_time = std::exchange(time, sort_key >> kPositionBits);
+    time_index += static_cast<std::size_t>(time != previous_time);
+    distinct_times[time_index] = time;
+    indexes[sort_key % kMaxBlockEntries] = time_index;
   }
-  return EncodeColumn(block, distinct_times, indexes);
+  return EncodeColumn(block, std::span(distinct_times).first(time_index + 1), indexes);
 }
 
 Slice EncodeConstantCommitTimes(const Slice& block, CommitTime time) {
