@@ -49,7 +49,7 @@ std::vector<OptionDefinition> ListOptions(ServerFlags& flags) {
       {"--buffer-memory", &flags.buffer_memory,
        "Part of --memory-limit for memtables, caches, logs and requests; 0 means as much as the "
        "limit allows"},
-      {"--threads", &flags.thread_count, "Event loops; use one for each core"},
+      {"--threads", &flags.thread_count, "Event loops; use half of the cores, up to 4"},
       {"--tls-dir", &flags.tls_directory, "Directory from `rpstore cert issue --role node`"},
       {"--pid-file", &flags.pid_path, "File that receives the process id once the node listens"},
   };
