@@ -9,3 +9,5 @@ target_link_libraries(tcp_floor PRIVATE Boost::headers nlohmann_json::nlohmann_j
 add_executable(client_benchmark client_benchmark.cc)
 target_link_libraries(client_benchmark PRIVATE rpstore_client benchmark::benchmark_main)
 add_executable(link_emulator link_emulator.cc)
+add_executable(query_benchmark query_benchmark.cc)
+target_link_libraries(query_benchmark PRIVATE rpstore_client)
