@@ -18,3 +18,4 @@ target_link_libraries(write_fuzz_corpus PRIVATE rpstore_storage rpstore_protocol
 add_dependencies(fuzzers write_fuzz_corpus)
 target_link_libraries(change_cursor_fuzzer PRIVATE rpstore_transfer)
 target_link_libraries(time_fuzzer PRIVATE rpstore_transfer)
+target_link_libraries(json_members_fuzzer PRIVATE rpstore_transfer)

@@ -41,6 +41,7 @@ void AddBlocks(Corpus& corpus) {
        {BlockCodec::kNone, BlockCodec::kLz4, BlockCodec::kZstd, BlockCodec::kColumns}) {
     const Slice block = EncodeBlock(entries, codec);
     corpus.emplace("block", block.view());
+    corpus.emplace("block_query", block.view());
     std::string list;
     for (const Slice& listed : EncodeBlocks(entries, {codec, CountRawBytes(entries) / 2})) {
       format::AppendSizedBytes(list, listed.view());
@@ -53,6 +54,16 @@ void AddBlocks(Corpus& corpus) {
                    entries.back().commit_time);
   }
   corpus.emplace("table_index", index.Serialize(storage::BuildFilter({}, 10), 0).view());
+}
+
+void AddQueries(Corpus& corpus) {
+  const std::string objects = R"({"a":10,"b":"x\u00e9","c":[-1.5e3,{"d":null}]})"
+                              "\n"
+                              R"({"a":1,"b":"y\n","c":[0.5,{"d":true}]})";
+  corpus.emplace("block_query", objects);
+  corpus.emplace("json_members", objects.substr(0, objects.find('\n')));
+  for (const char* text : {R"(event != lost,"a,b")", "grams>=1000", "-0.25e2"})
+    corpus.emplace("condition", text);
 }
 
 void AddFrame(Corpus& corpus) {
@@ -89,6 +100,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   rpstore::AddBlocks(corpus);
   rpstore::AddCgroupFiles(corpus);
   rpstore::AddFrame(corpus);
+  rpstore::AddQueries(corpus);
   rpstore::AddWalBatch(corpus);
   corpus.emplace("change_cursor", "3/16");
   corpus.emplace("segment_parity", rpstore::storage::EncodeSegmentBytes(std::string(2000, 'x')));
