@@ -87,14 +87,22 @@ class MixedClient {
     ScanOptions scan = DrawRange(index, 500);
     scan.reverse = random_.DrawBelow(4) == 0;
     if (random_.DrawBelow(4) == 0) scan.limit = 1 + random_.DrawBelow(50);
+    if (random_.DrawBelow(3) == 0)
+      history::SelectValueClass(DrawValueClass(), random_.DrawBelow(2) == 0, scan);
     static_cast<void>(RunScan(scan));
   }
+
+  history::ValueClass DrawValueClass() { return random_.DrawBelow(history::kMaxValueClass + 1); }
 
   // Every value is unique, so a read identifies its write.
   Mutation MakeMutation(Mutation::Kind kind, std::uint64_t index) {
     if (kind == Mutation::Kind::kErase) return {kind, FormatKey(index)};
     const std::string tag = fmt::format("{}.{}", id_, ++write_count_);
-    return {kind, FormatKey(index), fmt::format("{:-<{}}", tag, options_.value_bytes)};
+    const history::ValueClass value_class = DrawValueClass();
+    const std::size_t json_bytes = history::MakeClassifiedValue(value_class, "").size();
+    const std::size_t text_bytes = std::max(options_.value_bytes, json_bytes) - json_bytes;
+    return {kind, FormatKey(index),
+            history::MakeClassifiedValue(value_class, fmt::format("{:-<{}}", tag, text_bytes))};
   }
 
   void RunWrites(const std::vector<Mutation>& mutations) {

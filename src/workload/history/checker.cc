@@ -44,6 +44,7 @@ std::string CheckReport::ToString() const {
 void Checker::AddOperation(const Operation& operation) {
   KeyEvent event{operation.start_ns, operation.end_ns, operation.value, operation.client,
                  operation.clock,    operation.kind,   operation.status};
+  event.value_class = operation.value_class;
   event.has_deadline = options_.enforces_deadlines && !event.IsRead() &&
                        event.kind != OperationKind::kInsert &&
                        event.status == StatusCode::kOutcomeUnknown;

@@ -43,6 +43,7 @@ struct CheckReport {
 
 // Checks that scans are well formed and that every key is linearizable. A scan counts as a read of
 // every key in the range that it covers, returned or not, and erase_range as an erasure of each.
+// A filtered scan shows only that an omitted key had no value of the selected class.
 // The history must contain every write to the keys that it reads. Unique values make the check
 // stricter and faster, but are not required.
 class Checker {

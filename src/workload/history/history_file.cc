@@ -17,6 +17,8 @@ using format::AppendVarint;
 constexpr std::string_view kFileHeader("RPHIST\1\0", 8);
 constexpr std::size_t kTargetChunkBytes = 256 << 10;
 constexpr std::uint32_t kMaxChunkBytes = 256 << 20;
+// The value class shares a byte with the kind, so that 0.6.0 refuses a history that has one.
+constexpr int kKindBits = 4;
 
 struct ChunkHeader {
   std::uint32_t compressed_bytes = 0;
@@ -30,7 +32,8 @@ Status MakeFileError(std::string_view action, const std::string& path) {
 }
 
 void EncodeOperation(const Operation& operation, std::string& output) {
-  output.push_back(static_cast<char>(operation.kind));
+  output.push_back(
+      static_cast<char>(operation.value_class << kKindBits | ToInteger(operation.kind)));
   output.push_back(static_cast<char>(operation.status));
   AppendVarint(output, operation.client);
   AppendVarint(output, operation.start_ns);
@@ -50,7 +53,9 @@ void EncodeOperation(const Operation& operation, std::string& output) {
 
 std::optional<Operation> DecodeOperation(format::ByteReader& reader) {
   Operation operation;
-  operation.kind = OperationKind{reader.ReadByte()};
+  const std::uint8_t kind_and_class = reader.ReadByte();
+  operation.kind = static_cast<OperationKind>(kind_and_class % (1 << kKindBits));
+  operation.value_class = kind_and_class >> kKindBits;
   operation.status = StatusCode{reader.ReadByte()};
   operation.client = reader.ReadVarint();
   const std::uint64_t start_ns = reader.ReadVarint();
@@ -67,7 +72,7 @@ std::optional<Operation> DecodeOperation(format::ByteReader& reader) {
   }
   if (reader.failed() || operation.kind > OperationKind::kScan ||
       operation.status > StatusCode::kIoError || operation.end_ns < operation.start_ns ||
-      operation.end_ns > kNeverNs) {
+      operation.end_ns > kNeverNs || operation.value_class > kMaxValueClass) {
     return std::nullopt;
   }
   return operation;

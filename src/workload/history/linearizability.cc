@@ -50,9 +50,9 @@ bool IsObservation(const KeyEvent& event) {
   return event.IsRead() || event.status == StatusCode::kAlreadyExists;
 }
 
-bool IsSatisfied(const KeyEvent& observation, ValueHash state) {
-  if (observation.IsRead()) return state == observation.value;
-  return state != ValueHash::kAbsent && state != observation.value;
+// Stands for any value of `value_class` that no read has returned.
+ValueHash GetUnobservedValue(ValueClass value_class) {
+  return ValueHash{static_cast<std::uint64_t>(ValueHash::kUnobserved) + value_class};
 }
 
 Effect GetEffect(const KeyEvent& write) {
@@ -106,6 +106,9 @@ class Search {
       : events_(events), clock_error_ns_(clock_error_ns) {
     for (const KeyEvent& event : events) {
       if (event.status == StatusCode::kOutcomeUnknown) usage_[event.value] = {};
+      if (event.IsRead() || event.value_class == 0) continue;
+      classes_[event.value] = event.value_class;
+      classes_[GetUnobservedValue(event.value_class)] = event.value_class;
     }
     for (const KeyEvent& event : events) {
       const auto found = usage_.find(event.value);
@@ -136,6 +139,16 @@ class Search {
   }
 
  private:
+  bool IsSatisfied(const KeyEvent& observation, ValueHash state) const {
+    if (!observation.IsRead()) return state != ValueHash::kAbsent && state != observation.value;
+    if (observation.value_class != 0) {
+      const auto entry = classes_.find(state);
+      if (entry == classes_.end() || entry->second != observation.value_class)
+        state = ValueHash::kAbsent;
+    }
+    return state == observation.value;
+  }
+
   void StartEvent(std::uint32_t index) {
     const KeyEvent& event = events_[index];
     if (IsObservation(event) || event.status == StatusCode::kOk) {
@@ -148,7 +161,7 @@ class Search {
         if (usage.first_read_end_ns != kNeverNs) {
           return AddRequiredEvent(index, usage.first_read_end_ns);
         }
-        effect.value = ValueHash::kUnobserved;
+        effect.value = GetUnobservedValue(event.value_class);
       }
       AddOptionalWrite(effect, event);
     }
@@ -263,7 +276,8 @@ class Search {
 
   std::span<const KeyEvent> events_;
   std::int64_t clock_error_ns_;
-  absl::flat_hash_map<ValueHash, ValueUsage> usage_;  // Of the values of unknown outcomes.
+  absl::flat_hash_map<ValueHash, ValueUsage> usage_;    // Of the values of unknown outcomes.
+  absl::flat_hash_map<ValueHash, ValueClass> classes_;  // Those other than 0.
   std::vector<OptionalWrites> optional_writes_;
   std::vector<Configuration> configurations_{1};
   std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;

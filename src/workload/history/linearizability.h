@@ -19,6 +19,8 @@ struct KeyEvent {
   StatusCode status{};
   // A write with an unknown outcome that is not ordered after a write that starts after `end_ns`.
   bool has_deadline = false;
+  // Of a write's value. A scan with a class observes kAbsent for a value of any other class too.
+  ValueClass value_class = 0;
 
   bool IsRead() const { return kind == OperationKind::kGet || kind == OperationKind::kScan; }
 };

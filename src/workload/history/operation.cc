@@ -1,5 +1,7 @@
 #include "workload/history/operation.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <array>
 
@@ -8,6 +10,28 @@
 #include "base/key_range.h"
 
 namespace rpstore::history {
+namespace {
+
+constexpr std::string_view kClassPrefix = R"({"class":)";
+
+// `text` starts with the digit of a class, or is of class 0.
+ValueClass ParseValueClass(std::string_view text) {
+  const bool is_class = !text.empty() && text[0] > '0' && text[0] <= '0' + kMaxValueClass;
+  return is_class ? text[0] - '0' : 0;
+}
+
+}  // namespace
+
+std::string MakeClassifiedValue(ValueClass value_class, std::string text) {
+  if (value_class == 0) return text;
+  return fmt::format(R"({}{},"text":"{}"}})", kClassPrefix, value_class, text);
+}
+
+void SelectValueClass(ValueClass value_class, bool is_projected, ScanOptions& options) {
+  if (value_class != 0)
+    options.where = {{"class", Comparison::kEqual, {std::to_string(value_class)}}};
+  if (is_projected) options.members = {"class", "text"};
+}
 
 ValueHash HashValue(std::string_view value) {
   return ValueHash{std::max(ComputeChecksum(value), ToInteger(ValueHash::kUnobserved) + 1)};
@@ -21,6 +45,9 @@ Operation Operation::BeginWrite(std::uint64_t client, std::int64_t now_ns,
     operation.kind =
         mutation.kind == Mutation::Kind::kPut ? OperationKind::kPut : OperationKind::kInsert;
     operation.value = HashValue(mutation.value);
+    if (mutation.value.starts_with(kClassPrefix))
+      operation.value_class =
+          ParseValueClass(std::string_view(mutation.value).substr(kClassPrefix.size()));
   }
   return operation;
 }
@@ -46,7 +73,9 @@ Operation Operation::BeginScan(std::uint64_t client, std::int64_t now_ns,
           .key = options.from,
           .end_key = options.to.value_or(GetEndKey()),
           .limit = options.limit,
-          .reverse = options.reverse};
+          .reverse = options.reverse,
+          .value_class = options.where.empty() ? ValueClass{0}
+                                               : ParseValueClass(options.where[0].values.at(0))};
 }
 
 void Operation::Complete(std::int64_t now_ns, const Status& result) {

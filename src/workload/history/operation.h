@@ -21,6 +21,18 @@ enum class ValueHash : std::uint64_t { kAbsent = 0, kUnobserved = 1 };
 // Never returns kAbsent or kUnobserved.
 ValueHash HashValue(std::string_view value);
 
+// The checker verifies a filtered scan without evaluating a query: a value states its class, and a
+// scan may select one. Class 0 is that of all other values, and of an unfiltered scan.
+using ValueClass = std::uint8_t;
+inline constexpr ValueClass kMaxValueClass = 3;
+
+// Returns `text` for class 0, and otherwise a JSON object with the members class and text. `text`
+// needs no escapes.
+std::string MakeClassifiedValue(ValueClass value_class, std::string text);
+// Makes `options` select the values of `value_class`. With `is_projected`, it also names both
+// members, which leaves every value as it is. Histories cannot describe any other query.
+void SelectValueClass(ValueClass value_class, bool is_projected, ScanOptions& options);
+
 inline constexpr std::int64_t kNeverNs = std::numeric_limits<std::int64_t>::max() / 2;
 
 struct ObservedRecord {
@@ -45,6 +57,7 @@ struct Operation {
   bool reverse = false;
   // In delivery order. Those of a failed streaming scan must be a complete prefix of the range.
   std::vector<ObservedRecord> records;
+  ValueClass value_class = 0;  // Written, or selected by a scan.
 
   static Operation BeginWrite(std::uint64_t client, std::int64_t now_ns, const Mutation& mutation);
   static Operation BeginEraseRange(std::uint64_t client, std::int64_t now_ns, std::string from,

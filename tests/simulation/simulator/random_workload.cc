@@ -21,6 +21,7 @@ RandomWorkload::RandomWorkload(SimCluster& cluster, std::uint64_t seed,
                                std::optional<Timestamp> retention_cutoff, SimulatorProfile profile)
     : cluster_(cluster),
       random_(seed),
+      query_random_(~seed),
       keys_(random_, retention_cutoff),
       max_value_bytes_(random_.DrawOneOf({60, 300, 300, 1500})),
       overwrite_probability_(random_.DrawOneOf({0.1, 0.4, 0.8})) {
@@ -122,11 +123,15 @@ Mutation RandomWorkload::DrawMutation() {
   return mutation;
 }
 
+history::ValueClass RandomWorkload::DrawValueClass() {
+  return query_random_.DrawIndex(history::kMaxValueClass + 1);
+}
+
 // Unique values tell the checker which write a read observed.
 std::string RandomWorkload::MakeValue(std::size_t size_bytes) {
   std::string value = fmt::format("v{}:", ++value_count_);
   while (value.size() < size_bytes) value += std::to_string(random_.engine()());
-  return value;
+  return history::MakeClassifiedValue(DrawValueClass(), std::move(value));
 }
 
 ScanOptions RandomWorkload::DrawScanOptions() {
@@ -136,6 +141,8 @@ ScanOptions RandomWorkload::DrawScanOptions() {
   if (random_.DrawBoolean(0.2)) options.to.reset();
   if (random_.DrawBoolean(0.4)) options.limit = random_.DrawOneOf({1, 2, 10, 100});
   options.reverse = random_.DrawBoolean(0.3);
+  if (query_random_.DrawBoolean(0.4))
+    history::SelectValueClass(DrawValueClass(), query_random_.DrawBoolean(), options);
   return options;
 }
 

@@ -34,6 +34,7 @@ class RandomWorkload {
   Mutation DrawMutation();
   ScanOptions DrawScanOptions();
   std::string MakeValue(std::size_t size_bytes);
+  history::ValueClass DrawValueClass();
   void StartWrite(SimClient& client, std::size_t mutation_count);
   void StartMutations(SimClient& client, std::vector<Mutation> candidates);
 
@@ -49,6 +50,7 @@ class RandomWorkload {
 
   SimCluster& cluster_;
   RandomSource random_;
+  RandomSource query_random_;  // For the classes of values and scans.
   KeyGenerator keys_;
   std::vector<SimClient*> clients_;
   std::vector<Issuer> issuers_;

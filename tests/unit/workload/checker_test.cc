@@ -68,6 +68,34 @@ TEST_F(CheckerTest, AcceptsEveryKindOfOperation) {
   EXPECT_THAT(FindViolations(), IsEmpty());
 }
 
+TEST_F(CheckerTest, AFilteredScanOmitsExactlyTheOtherClasses) {
+  Add(kPut, "a", "1").value_class = 1;
+  Add(kPut, "b", "2").value_class = 2;
+  Add(kPut, "c", "3");
+  AddScan("a").value_class = 1;
+  AddScan("").value_class = 3;
+  EXPECT_THAT(FindViolations(), IsEmpty());
+  AddScan("").value_class = 2;
+  EXPECT_THAT(FindViolations(), ElementsAre(kIncompleteScan));
+}
+
+TEST_F(CheckerTest, DetectsAFilteredScanThatReturnsAnOverwrittenValueOrAnotherClass) {
+  Add(kPut, "a", "1").value_class = 1;
+  Add(kPut, "a", "2").value_class = 2;
+  Add(kPut, "b", "1").value_class = 2;
+  AddScan("ab").value_class = 1;
+  EXPECT_THAT(FindViolations(), ElementsAre(kNotLinearizable, kNotLinearizable));
+}
+
+TEST_F(CheckerTest, OnlyAnUnknownWriteOfAnotherClassExplainsAnOmission) {
+  Add(kPut, "a", "1").value_class = 1;
+  Add(kPut, "a", "2", kUnknown).value_class = 1;
+  AddScan("").value_class = 1;
+  EXPECT_THAT(FindViolations(), ElementsAre(kIncompleteScan));
+  operations_[1].value_class = 2;
+  EXPECT_THAT(FindViolations(), IsEmpty());
+}
+
 TEST_F(CheckerTest, DetectsLostWrite) {
   InsertKeys("a");
   Add(kGet, "a", "", StatusCode::kNotFound);
