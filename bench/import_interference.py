@@ -15,16 +15,18 @@ ROUTE_COUNT = 1000
 def parse_options() -> argparse.Namespace:
     parser = make_parser(__doc__)
     parser.add_argument("--records", type=int, default=2_000_000, help="records of each import")
+    parser.add_argument("--order", choices=["time", "key"], default="time",
+                        help="of the rows; in key order, an erasure precedes each further import")
     parser.add_argument("--scan-rate", type=int, default=200, help="scans per second")
     parser.add_argument("--seconds", type=int, default=15, help="measured time of each phase")
     return parser.parse_args()
 
 
-def write_input(path: Path, record_count: int) -> None:
+def write_input(path: Path, record_count: int, route_count: int) -> None:
     with path.open("w") as file:
         file.write("route,time,id,value\n")
         for index in range(record_count):
-            file.write(f"import{index % ROUTE_COUNT},{1_800_000_000 + index // ROUTE_COUNT},"
+            file.write(f"import{index % route_count},{1_800_000_000 + index // route_count},"
                        f"P{index},parcel {index * 7919 % 10**9} scanned at depot {index % 97}\n")
 
 
@@ -37,7 +39,8 @@ def print_latencies(phase: str, run: BenchRun) -> None:
 
 def measure_interference(options: argparse.Namespace, directory: Path) -> None:
     input_path = directory / "records.csv"
-    write_input(input_path, options.records)
+    is_sorted = options.order == "key"
+    write_input(input_path, options.records, 1 if is_sorted else ROUTE_COUNT)
     with Cluster(directory, node_cpus=[[cpu] for cpu in select_cpus(0, NODE_COUNT)],
                  client_cpus=select_cpus(NODE_COUNT, NODE_COUNT + 5)) as cluster:
         scan_options = ["--insert-rate", 500, "--scan-rate", options.scan_rate,
@@ -47,6 +50,8 @@ def measure_interference(options: argparse.Namespace, directory: Path) -> None:
         run = cluster.start_bench(*scan_options, "--resume", run.report_path, "--warmup", "1s")
         start_time, import_count = time.monotonic(), 0
         while run.process.is_running():
+            if is_sorted:
+                cluster.run_command("erase-range", "--from", "import0/", "--to", "import00", "--yes")
             cluster.start_command("import", input_path, "--route-column", "route", "--time-column",
                                   "time", "--id-column", "id", "--time-format", "unix",
                                   *["--overwrite"] * (import_count > 0)).wait_for_success()
