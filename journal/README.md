@@ -52,6 +52,8 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [wal](wal.md): One write-ahead log for all of a node's groups.
 - [block-layout](block-layout.md): The block format and its codec.
 - [disk-space](disk-space.md): Bytes per record on disk, against the data's entropy.
+- [commit-time-storage](commit-time-storage.md): Where commit times are stored, and what they cost.
+- [purge](purge.md): How `rpstore compact` removes erased values from every file.
 - [memtable-batches](memtable-batches.md): Batched memtable inserts and the existence check.
 - [deferred-sorting](deferred-sorting.md): Sorting records only when their order is needed.
 - [background-work](background-work.md): Flushes and compaction on a one-core node.
@@ -173,7 +175,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [b6-retries-end-before-timeout](bug-b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
 - [blocked-port-keeps-leader](bug-blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them (partly fixed).
 - [concurrent-streams-fail-on-slow-link](bug-concurrent-streams-fail-on-slow-link.md): Many streams of one client time out together on a slow link (open).
-- [erased-value-stays-in-log](bug-erased-value-stays-in-log.md): An erased value stays readable in the write-ahead log (open).
 - [existing-buckets-exceed-memory](bug-existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
 - [expired-write-lands-after-pause](bug-expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
 - [failing-leader-blocks-group](bug-failing-leader-blocks-group.md): A leader that could not write its segment files blocked its group (partly fixed).
@@ -282,6 +283,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [erase-routes-outside-bounds](bug-erase-routes-outside-bounds.md): `erase-range` failed if a listed route lay outside `--from` and `--to` (fixed).
 - [erased-large-values-keep-disk](bug-erased-large-values-keep-disk.md): Erasing a few large values freed no disk space.
 - [erased-records-keep-expiry-suspended](bug-erased-records-keep-expiry-suspended.md): Expiry stayed suspended after the older records were erased.
+- [erased-value-stays-in-log](bug-erased-value-stays-in-log.md): No command removed an erased value from the write-ahead log.
 - [expired-authority-issues](bug-expired-authority-issues.md): `cert issue` succeeded with an expired authority.
 - [expired-client-keeps-writing](bug-expired-client-keeps-writing.md): An expired certificate kept its rights on open connections.
 - [expired-client-outcome-unknown](bug-expired-client-outcome-unknown.md): The first write after a client's certificate had expired ended as `outcome_unknown`.
