@@ -1,5 +1,6 @@
 // `rpstore compact` removes erased and overwritten values from every file of every node.
 #include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
 
 #include "simulated_runtime/file_contents.h"
 #include "simulation/harness/sim_cluster.h"

@@ -99,7 +99,7 @@ void WalFilePool::RemoveFile(WalFile file) {
       [&file_system = runtime_.file_system(), options = options_,
        file = std::move(file)]() mutable {
         file.handle.reset();
-        const Status status = options.inventory->Remove(file.path);
+        Status status = options.inventory->Remove(file.path);
         if (!status.ok() && status.code() != StatusCode::kNotFound) return status;
         return file_system.SyncDirectory(options.directory);
       },
