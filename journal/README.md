@@ -102,6 +102,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [client-flow-control](client-flow-control.md): Queues per group, credits and the retry budget in the client.
 - [write-rule-ablation](write-rule-ablation.md): What each write rule of the client gains, late replies, and a saturated I/O thread.
 - [batch-admission](batch-admission.md): Why writes overran their timeouts, and how an I/O thread bounds and paces them.
+- [block-loads](block-loads.md): Large batches travel, and are stored, as finished blocks.
 - [bulk-loaders](bulk-loaders.md): 256 loaders on limited links, and which of their refusals are inevitable.
 - [overload-cases](overload-cases.md): The loads that broke 0.4.0 on one machine, repeated, with the test of each.
 
