@@ -46,6 +46,8 @@ std::size_t EstimateReadBytes(const QueryResult& result) {
   return size_bytes;
 }
 
+std::size_t EstimateReadBytes(const ChangeOutcome& outcome) { return outcome.page.size_bytes(); }
+
 template <typename T>
 std::size_t EstimateReadBytes(const Result<T>& result) {
   return result ? EstimateReadBytes(*result) : 0;
@@ -204,6 +206,18 @@ void StartScanPage(CallQueue& queue, std::uint64_t call_id, Client& client, Scan
       add_outcome);
 }
 
+void StartChangePage(CallQueue& queue, std::uint64_t call_id, Client& client,
+                     ChangeOptions options) {
+  const auto outcome = std::make_shared<ChangeOutcome>();
+  client.ReadChangesAsync(
+      std::move(options),
+      [outcome](ChangeBatch batch) { return outcome->page.AddBatch(std::move(batch)); },
+      [outcome, add_outcome = queue.MakeCallback(call_id, client)](ChangeEnd end) {
+        outcome->end = std::move(end);
+        add_outcome(std::move(*outcome));
+      });
+}
+
 }  // namespace
 
 void BindCallQueue(py::module_& module) {
@@ -224,6 +238,7 @@ void BindCallQueue(py::module_& module) {
       .def("get", &StartCall<&Client::GetAsync, string>)
       .def("locate", &StartCall<&Client::LocateAsync, string>)
       .def("query", &StartCall<&Client::QueryAsync, QueryOptions>)
+      .def("read_changes", &StartChangePage)
       .def("scan", &StartScan)
       .def("scan_page", &StartScanPage);
 }

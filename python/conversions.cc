@@ -33,6 +33,17 @@ void AppendRecords(std::span<const Record> source, py::list& records) {
   }
 }
 
+py::object ConvertBound(const std::optional<std::string>& bound) {
+  return bound ? py::object(py::bytes(*bound)) : py::none();
+}
+
+py::list ConvertIntervals(const std::vector<KeyInterval>& intervals) {
+  py::list pairs;
+  for (const KeyInterval& interval : intervals)
+    pairs.append(py::make_tuple(py::bytes(interval.from), ConvertBound(interval.to)));
+  return pairs;
+}
+
 }  // namespace
 
 void RaiseOnError(const Status& status) {
@@ -106,9 +117,17 @@ py::object ConvertOutcome(Result<QueryResult> result) {
 
 py::object ConvertOutcome(Result<Location> result) {
   const Location location = GetValueOrRaise(std::move(result));
-  const py::object high = location.high ? py::object(py::bytes(*location.high)) : py::none();
-  return py::make_tuple(py::bytes(location.low), high, location.epoch, location.group,
-                        location.replicas);
+  return py::make_tuple(py::bytes(location.low), ConvertBound(location.high), location.epoch,
+                        location.group, location.replicas);
+}
+
+py::object ConvertOutcome(ChangeOutcome outcome) {
+  RaiseOnError(outcome.page.Finish(std::move(outcome.end)));
+  const ChangeBatch& batch = outcome.page.batch();
+  py::list records;
+  AppendRecords(batch.records, records);
+  return py::make_tuple(ConvertIntervals(batch.erased), ConvertIntervals(batch.lost), records,
+                        batch.cursor, outcome.page.is_complete());
 }
 
 py::object ConvertOutcome(const ScanEnd& end) {

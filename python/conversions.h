@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "client/changes/change_page.h"
 #include "rpstore/query.h"
 #include "rpstore/types.h"
 
@@ -44,6 +45,12 @@ struct ScanPage {
   ScanEnd end;
 };
 
+// The first changes of a window.
+struct ChangeOutcome {
+  client::ChangePage page{kPageBytes / 2};  // Its estimate is below that of Python objects.
+  ChangeEnd end;
+};
+
 // A batch of an asynchronous stream. Its records become Python objects only as they are consumed.
 struct RecordBatch {
   // Returns the next few records, or an empty list at the end.
@@ -61,6 +68,8 @@ pybind11::object ConvertOutcome(Result<ScanResult> result);
 pybind11::object ConvertOutcome(Result<QueryResult> result);
 pybind11::object ConvertOutcome(Result<Location> result);
 pybind11::object ConvertOutcome(RecordBatch batch);
+// Returns the fields of rpstore.ChangePage.
+pybind11::object ConvertOutcome(ChangeOutcome outcome);
 // Returns the options that scan the rest, or None.
 pybind11::object ConvertOutcome(const ScanEnd& end);
 // Returns the records, and the options that scan the rest or None.

@@ -32,6 +32,15 @@ py::object FetchScanPage(Client& client, const ScanOptions& options) {
   return ConvertOutcome(page);
 }
 
+py::object FetchChangePage(Client& client, const ChangeOptions& options) {
+  ChangeOutcome outcome;
+  outcome.end = RunWithoutGil([&] {
+    return client.ReadChanges(
+        options, [&](ChangeBatch batch) { return outcome.page.AddBatch(std::move(batch)); });
+  });
+  return ConvertOutcome(std::move(outcome));
+}
+
 py::object WriteBatch(Client& client, MutationTuples tuples) {
   std::vector<Mutation> mutations = ConvertMutations(std::move(tuples));
   return ConvertOutcome(RunWithoutGil([&] { return client.Write(std::move(mutations)); }));
@@ -97,6 +106,11 @@ void BindClient(py::module_& module) {
       .def_readwrite("where", &ScanOptions::where)
       .def_readwrite("limit", &ScanOptions::limit)
       .def_readwrite("reverse", &ScanOptions::reverse);
+  py::class_<ChangeOptions>(module, "ChangeOptions")
+      .def(py::init([](const ScanOptions& scan, std::uint32_t shard_index,
+                       std::uint32_t shard_count, std::string cursor) {
+        return ChangeOptions::ForScan(scan, {shard_index, shard_count}, std::move(cursor));
+      }));
   py::class_<Client, ClientHandle>(module, "Client")
       .def(py::init(&OpenClient))
       .def("insert", BindCall(&Client::Insert))
@@ -107,6 +121,7 @@ void BindClient(py::module_& module) {
       .def("scan", BindCall(&Client::Scan))
       .def("query", BindCall(&Client::Query))
       .def("scan_page", &FetchScanPage)
+      .def("read_changes", &FetchChangePage)
       .def("get_stats", &GetStats)
       .def("get", BindCall(&Client::Get))
       .def("locate", BindCall(&Client::Locate));

@@ -25,11 +25,15 @@ struct ChangeOptions {
   std::string from;
   std::optional<std::string> to;
   std::optional<RouteSelection> routes;
+  bool require_time = false;
   Shard shard;
   // From an earlier ChangeBatch or ChangeEnd. If it is empty, the window has every record.
   std::string cursor;
   std::optional<std::chrono::milliseconds> timeout;  // For each batch.
   std::stop_token stop_token;
+
+  // Takes the fields above from `scan`, and ignores its others.
+  static ChangeOptions ForScan(const ScanOptions& scan, Shard shard, std::string cursor);
 };
 
 // The selected keys in [from, to).

@@ -8,6 +8,7 @@ from rpstore.errors import Error
 _Data = bytes | str
 _End = _Data | None
 _Mutations = list[tuple["MutationKind", _Data, _Data]]
+_Intervals = list[tuple[bytes, bytes | None]]
 _Records = list[tuple[bytes, bytes]]
 
 
@@ -52,6 +53,11 @@ class QueryResult:
     def export_stream(self, time_zone: str, /) -> object: ...
 
 
+class ChangeOptions:
+    def __init__(self, scan: ScanOptions, shard_index: int, shard_count: int,
+                 cursor: str, /) -> None: ...
+
+
 class Client:
     def __init__(self, seeds: list[str], timeout: timedelta, tls_directory: str,
                  cluster_id: str, /) -> None: ...
@@ -67,6 +73,9 @@ class Client:
     def query(self, options: QueryOptions, /) -> QueryResult: ...
     def locate(self, key: _Data, /) -> tuple[bytes, bytes | None, int, int, list[str]]: ...
     def get_stats(self) -> dict[str, int]: ...
+
+    def read_changes(self, options: ChangeOptions,
+                     /) -> tuple[_Intervals, _Intervals, _Records, str, bool]: ...
 
 
 class RecordBatch:
@@ -90,6 +99,7 @@ class CallQueue:
     def scan(self, call_id: int, client: Client, options: ScanOptions,
              timeout: float, /) -> None: ...
 
+    def read_changes(self, call_id: int, client: Client, options: ChangeOptions, /) -> None: ...
     def scan_page(self, call_id: int, client: Client, options: ScanOptions, /) -> None: ...
 
 

@@ -10,8 +10,8 @@ from rpstore import _native
 from rpstore._arguments import call_native
 from rpstore._native import CallQueue, RecordBatch
 from rpstore.client import (
-    BaseClient, Data, Location, Mutation, Names, Record, Routes, build_query_options,
-    build_route_options, build_scan_options, select_range,
+    BaseClient, ChangePage, Data, Location, Mutation, Names, Record, Routes, build_change_options,
+    build_query_options, build_route_options, build_scan_options, select_range,
 )
 from rpstore.errors import Error
 from rpstore.query import Table, Where
@@ -144,6 +144,15 @@ class AsyncClient(BaseClient):
         scan = select_range(routes, since, until, start, end, prefix, where, limit, reverse)
         options = build_query_options(scan, columns, group_by, interval, time_zone)
         return Table(await self._run_call(CallQueue.query, options), time_zone)
+
+    async def read_changes(
+        self, routes: Routes | None = None, since: datetime | None = None,
+        until: datetime | None = None, *, start: Data = b"", end: Data | None = None,
+        prefix: Data | None = None, cursor: str | None = None, shard: tuple[int, int] = (0, 1),
+    ) -> ChangePage:
+        scan = select_range(routes, since, until, start, end, prefix, (), None, False)
+        options = build_change_options(scan, shard, cursor)
+        return ChangePage(*await self._run_call(CallQueue.read_changes, options))
 
     async def locate(self, key: Data) -> Location:
         return Location(*await self._run_call(CallQueue.locate, key))

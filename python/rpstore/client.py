@@ -52,6 +52,20 @@ class Location(NamedTuple):
     replicas: list[str]
 
 
+class ChangePage(NamedTuple):
+    """To update a copy, delete `erased` and `lost` from it, store `records`, and save `cursor`.
+
+    An interval is [start, end), and None is unbounded. `lost` follows a forced recovery. Unless
+    `is_complete`, the window continues on the next page.
+    """
+
+    erased: list[tuple[bytes, bytes | None]]
+    lost: list[tuple[bytes, bytes | None]]
+    records: list[Record]
+    cursor: str
+    is_complete: bool
+
+
 @dataclass(frozen=True)
 class RouteInterval:
     """The routes whose names lie in [start, end), compared as bytes. None is unbounded."""
@@ -214,6 +228,20 @@ class Client(BaseClient):
         options = build_query_options(scan, columns, group_by, interval, time_zone)
         return Table(self._get_handle().query(options), time_zone)
 
+    def read_changes(
+        self, routes: Routes | None = None, since: datetime | None = None,
+        until: datetime | None = None, *, start: Data = b"", end: Data | None = None,
+        prefix: Data | None = None, cursor: str | None = None, shard: tuple[int, int] = (0, 1),
+    ) -> ChangePage:
+        """Returns a page of what has changed since `cursor`, or of all records without one.
+
+        The keys are selected as in `query`, and `shard` is (index, count). Both must be the same in
+        every call with one cursor.
+        """
+        scan = select_range(routes, since, until, start, end, prefix, (), None, False)
+        options = build_change_options(scan, shard, cursor)
+        return ChangePage(*self._get_handle().read_changes(options))
+
     def locate(self, key: Data) -> Location:
         """Returns the bucket that contains `key`."""
         return Location(*call_native(self._get_handle().locate, key))
@@ -276,6 +304,17 @@ def build_query_options(
     name_lists = [[names] if isinstance(names, str) else list(names)
                   for names in (columns, group_by)]
     return call_native(_native.QueryOptions, scan, *name_lists, interval_us, time_zone)
+
+
+def build_change_options(
+    scan: _native.ScanOptions, shard: tuple[int, int], cursor: str | None
+) -> _native.ChangeOptions:
+    index, count = shard
+    if not 0 <= index < count < 2**32:
+        raise InvalidArgumentError(f"shard is {shard}; it must be (index, count), counting from 0")
+    if cursor == "":
+        raise InvalidArgumentError("cursor is empty; pass None to read every record")
+    return call_native(_native.ChangeOptions, scan, index, count, cursor or "")
 
 
 def _set_common_options(

@@ -105,8 +105,7 @@ Result<ChangeOptions> MakeOptions(const ChangesArguments& arguments) {
   if (!resolved->time_range_description.empty()) {
     PrintDiagnostic(fmt::format("Reading the changes of {}", resolved->time_range_description));
   }
-  const ScanOptions& range = resolved->options;
-  ChangeOptions options{range.from, range.to, range.routes, *shard};
+  ChangeOptions options = ChangeOptions::ForScan(resolved->options, *shard, "");
   if (!arguments.cursor_file) return options;
   const Result<std::string> cursor = ReadCheckedFile(GetPosixFileSystem(), *arguments.cursor_file,
                                                      kCursorFileVersion, OpenMode::kReadOnly);

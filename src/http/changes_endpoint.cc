@@ -73,11 +73,10 @@ Status ReadChanges(ApiCall& call) {
   if (FindField(fields, "cursor") == "") {
     return {StatusCode::kInvalidArgument, "cursor is empty; omit it to read every record"};
   }
-  const ScanOptions& range = query.options;
-  const auto changes = std::make_shared<ChangesCall>(call, range.timeout);
+  query.options.stop_token = call.request.stop_token;
+  const auto changes = std::make_shared<ChangesCall>(call, query.options.timeout);
   call.client.ReadChangesAsync(
-      {range.from, range.to, range.routes, *shard, FindField(fields, "cursor").value_or(""),
-       range.timeout, call.request.stop_token},
+      ChangeOptions::ForScan(query.options, *shard, FindField(fields, "cursor").value_or("")),
       [changes](ChangeBatch batch) { return changes->AddBatch(std::move(batch)); },
       [changes, &bulk_thread = call.bulk_thread](const ChangeEnd& end) {
         if (!changes->IsLarge()) return changes->SendResponse(end);

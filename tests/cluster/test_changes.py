@@ -1,5 +1,6 @@
-"""Change windows through the command line and HTTP."""
+"""Change windows through the command line, HTTP and Python."""
 
+import asyncio
 import json
 import subprocess
 
@@ -137,3 +138,34 @@ def test_http_pages_continue_a_window_on_any_node(shared_cluster):
                     "complete": True}
     for wrong in [{"route": "H"}, {"cursor": ""}, {"shard": "2/1"}, {"limit": 1}]:
         assert send_request(node, "GET", "/v1/changes", parameters | wrong)[0] == 400
+
+
+def test_time_bounds_omit_keys_without_a_time(shared_cluster):
+    keys = [f"I/2027-01-08T{hour:02}:00:00.000000Z/P" for hour in (5, 7, 9)]
+    keys.append("I/2027-01-08T08")
+    import_records(shared_cluster, [{"key": key, "value": ""} for key in keys])
+    assert read_changes(shared_cluster, "--route", "I", "--since", "2027-01-08T06:00Z",
+                        "--until", "2027-01-08T09:00Z") == [{"key": keys[1], "value": ""}]
+
+
+def test_python_pages_continue_a_window_in_either_client(shared_cluster, rpstore):
+    async def read_asynchronously(cursor):
+        async with rpstore.AsyncClient(shared_cluster.seeds) as client:
+            return await client.read_changes(prefix="J", cursor=cursor)
+
+    records = make_records("J", 4000, value_bytes=5000)
+    import_records(shared_cluster, records)
+    with rpstore.Client(shared_cluster.seeds) as client:
+        pages = [client.read_changes(prefix="J")]
+        while not pages[-1].is_complete:
+            pages.append(asyncio.run(read_asynchronously(pages[-1].cursor)))
+        assert len(pages) > 1
+        assert [record for page in pages for record in page.records] == client.scan(prefix="J")
+
+        client.erase("J000001")
+        client.put(b"J\xff", "new")
+        page = client.read_changes(prefix="J", cursor=pages[-1].cursor)
+        assert page == ([(b"J000001", b"J000001\0")], [], [(b"J\xff", b"new")], page.cursor, True)
+        for wrong in [{"cursor": ""}, {"cursor": "x"}, {"shard": (2, 2)}, {"cursor": page.cursor}]:
+            with pytest.raises(rpstore.InvalidArgumentError):
+                client.read_changes(prefix="K", **wrong)

@@ -12,7 +12,14 @@
 #include "client/scan/scan_extension.h"
 #include "format/byte_coding.h"
 
-namespace rpstore::client {
+namespace rpstore {
+
+ChangeOptions ChangeOptions::ForScan(const ScanOptions& scan, Shard shard, std::string cursor) {
+  return {scan.from, scan.to,           scan.routes,  scan.require_time,
+          shard,     std::move(cursor), scan.timeout, scan.stop_token};
+}
+
+namespace client {
 namespace {
 
 void AppendRange(std::string& output, const KeyRange& range) {
@@ -26,6 +33,7 @@ Result<std::uint64_t> HashSelection(const ChangeOptions& options, const KeyRange
   AppendRange(bytes, range);
   format::AppendVarint(bytes, options.shard.index);
   format::AppendVarint(bytes, options.shard.count);
+  bytes.push_back(options.require_time ? 1 : 0);
   if (options.routes) {
     const Result<RouteFilter> filter = RouteFilter::Create(*options.routes);
     if (!filter) return MakeError(filter.error());
@@ -106,6 +114,7 @@ class ChangeWindow final : public Operation {
     return {.from = range.low,
             .to = range.high,
             .timeout = options_.timeout,
+            .require_time = options_.require_time,
             .stop_token = options_.stop_token,
             .routes = options_.routes};
   }
@@ -261,4 +270,5 @@ void StartChangeWindow(Context& context, ChangeOptions options, TimePoint start_
                                                         std::move(consume), std::move(done)));
 }
 
-}  // namespace rpstore::client
+}  // namespace client
+}  // namespace rpstore
