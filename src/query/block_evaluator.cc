@@ -9,10 +9,12 @@
 namespace rpstore::query {
 namespace {
 
+using format::FieldKind;
 using Kind = ColumnSource::Kind;
 
 constexpr std::size_t kMinStorageBytes = std::size_t{4} << 10;
 constexpr std::size_t kMaxStorageBytes = std::size_t{64} << 10;
+constexpr std::size_t kParsedBlocksPerIrregularBlock = 7;
 constexpr std::uint64_t kCostPerPredicate = 30;
 
 std::span<FieldList> ListValueShapes(format::ColumnView& view) {
@@ -26,13 +28,37 @@ const MemberTemplate* FindLastMember(std::span<const MemberTemplate> members,
   return member == members.rend() ? nullptr : &*member;
 }
 
+// Judges by the first byte of each value.
+bool MayHaveObjects(const FieldList& shape) {
+  constexpr std::string_view kFirstBytes = "{ \t\r\n";
+  const auto may_start_object = [&](std::string_view start) {
+    return start.empty() || kFirstBytes.find(start.front()) != std::string_view::npos;
+  };
+  const FieldView& field = shape.fields.front();
+  if (!field.prefix.empty()) return may_start_object(field.prefix);
+  if (field.kind == FieldKind::kSymbols)
+    return field.max_bytes == 0 || field.text.find_first_of(kFirstBytes) != std::string_view::npos;
+  if (field.kind != FieldKind::kDictionary && field.kind != FieldKind::kText)
+    return field.kind == FieldKind::kKeyCopy;
+  for (std::size_t index = 0; index < field.lengths.count; ++index) {
+    if (may_start_object(field.GetString(index))) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool BlockEvaluator::OpenBlock(const BlockHeader& header) {
   matches_.clear();
   matched_bytes_ = 0;
   counters_.row_count += header.entry_count;
-  return reader_.Open(header);
+  // After a block that had to be parsed, the columns of its neighbors would be read in vain.
+  if (4 * std::exchange(irregular_row_count_, 0) > 3 * reader_.header().entry_count)
+    remaining_parsed_block_count_ = kParsedBlocksPerIrregularBlock;
+  if (remaining_parsed_block_count_ == 0) return reader_.Open(header, /*uses_columns=*/true);
+  --remaining_parsed_block_count_;
+  counters_.irregular_row_count += header.entry_count;
+  return reader_.Open(header, /*uses_columns=*/false);
 }
 
 Status BlockEvaluator::SelectRecords(const BlockHeader& header, DecodedEntries& output) {
@@ -59,9 +85,14 @@ void BlockEvaluator::SelectFromEntries() {
 }
 
 void BlockEvaluator::SelectFromShape(FieldList& shape) {
+  const auto predicates = query_.predicates();
+  if (!predicates.empty() && predicates.front().source().kind == Kind::kMember &&
+      !MayHaveObjects(shape))
+    return;
   const std::span<const RowIndex> irregular_indexes = shape_parser_.ParseShape(
       shape, [&](auto indexes, auto members) { SelectFromGroup(shape, indexes, members); });
   counters_.irregular_row_count += irregular_indexes.size();
+  irregular_row_count_ += irregular_indexes.size();
   ParseRows(shape, irregular_indexes);
 }
 

@@ -80,6 +80,8 @@ class BlockEvaluator {
   MemberFilter member_filter_{reader_};
   RecordEvaluator record_evaluator_;
   Counters counters_;
+  std::size_t irregular_row_count_ = 0;  // Of the current block.
+  std::size_t remaining_parsed_block_count_ = 0;
   Projection group_projection_;
   Projection shape_projection_;
   std::vector<Match> matches_;         // Of the current block.

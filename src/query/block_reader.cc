@@ -21,7 +21,8 @@ void GrowBuffer(std::string& buffer, std::size_t size_bytes) {
 
 }  // namespace
 
-bool BlockReader::Open(const BlockHeader& header) {
+bool BlockReader::Open(const BlockHeader& header, bool uses_columns) {
+  has_columns_ = uses_columns && header.codec == BlockCodec::kColumns;
   header_ = header;
   decoded_level_ = Decoded::kNothing;
   cost_ += kCostPerBlock + header.payload.size() / kEncodedBytesPerCost;

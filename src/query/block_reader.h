@@ -28,14 +28,15 @@ struct TextSegment {
 class BlockReader {
  public:
   // `header` came from VerifyBlock. Returns false, and sets status(), for a malformed block.
-  bool Open(const BlockHeader& header);
+  // Without `uses_columns`, it decodes the block at once.
+  bool Open(const BlockHeader& header, bool uses_columns);
   // Not ok once a malformed block was found. Results for that block are unspecified.
   const Status& status() const { return status_; }
   void ReportMalformedBlock();
 
   const BlockHeader& header() const { return header_; }
   // Without columns there is no view(), and entries() has all entries.
-  bool has_columns() const { return header_.codec == BlockCodec::kColumns; }
+  bool has_columns() const { return has_columns_; }
   format::ColumnView& view() { return view_; }
   std::span<const Entry> entries() const { return decoded_.entries; }
 
@@ -62,6 +63,7 @@ class BlockReader {
   void DecodeEntries(Decoded level);
 
   BlockHeader header_;
+  bool has_columns_ = false;
   format::ColumnView view_;
   Decoded decoded_level_ = Decoded::kNothing;
   DecodedEntries decoded_;

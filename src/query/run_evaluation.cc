@@ -75,7 +75,7 @@ class ReplyBuilder {
   bool PrefersStoredBlocks() const {
     if (budget_.limit != 0 && budget_.limit < kMinLimitForStoredBlocks) return false;
     const auto& [row_count, irregular_row_count, match_count] = evaluator_.counters();
-    if (2 * irregular_row_count > row_count) return 8 * match_count > row_count;
+    if (4 * irregular_row_count > row_count) return 12 * match_count > row_count;
     return !query_.members() && 2 * match_count > row_count;
   }
 

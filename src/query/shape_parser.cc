@@ -24,6 +24,12 @@ bool IsPlainAscii(std::string_view text) {
   return std::ranges::all_of(text, absl::ascii_isascii) && IsPlainJsonText(text);
 }
 
+// Any such cells are valid after a decimal point. Leading zeros keep them from being a kNumber.
+bool HasOnlyDigits(const FieldView& field) {
+  return field.kind != FieldKind::kKeyCopy && field.min_bytes > 0 &&
+         std::ranges::all_of(field.text, [](char byte) { return byte >= '0' && byte <= '9'; });
+}
+
 // Returns whether each string of a dictionary or text field satisfies IsPlainJsonText.
 bool HasOnlyPlainStrings(const FieldView& field) {
   if (!IsPlainJsonText(field.text)) return false;
@@ -147,6 +153,7 @@ bool ShapeParser::ProveValidity(MemberTemplate& member, JsonType sample_type) {
     const bool is_inside_string = quote_count % 2 == 1;
     if (has_escapes || StartsInsideCharacter(constant)) return member.segments.size() == 1;
     if (field == nullptr || field->kind == FieldKind::kNumber) continue;
+    if (constant.ends_with('.') && HasOnlyDigits(*field)) continue;
     const bool is_plain = HasOnlyPlainCells(*field);
     if (is_plain && is_inside_string) continue;
     // A quote in an entry would move other fields into or out of a string.
@@ -170,7 +177,8 @@ bool ShapeParser::IsEveryCombinationValid(std::span<const TextSegment> segments,
     const auto get_cell = [&](const FieldView& field) -> std::string_view {
       if (field.kind == FieldKind::kNumber)
         return {digits.data(), WriteNumberCell(field, field.values.min, digits.data())};
-      if (std::ranges::find(dictionaries, &field) == dictionaries.end()) return {};
+      // Plain text or a fraction.
+      if (std::ranges::find(dictionaries, &field) == dictionaries.end()) return "0";
       const std::size_t size = field.lengths.count;
       return field.GetString(std::exchange(remainder, remainder / size) % size);
     };

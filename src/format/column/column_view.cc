@@ -83,7 +83,6 @@ bool ColumnView::Open(const BlockHeader& header) {
   keys_.rows = std::span(kAllRows).first(header.entry_count);
   if (!ReadFields(columns, strings, keys_) || !ReadShapes(columns)) return false;
   for (FieldList& shape : std::span(shapes_).subspan(kTombstoneShape + 1)) {
-    shape.fields.clear();
     if (!shape.rows.empty() && !ReadFields(columns, strings, shape)) return false;
   }
   return columns.IsConsumed() && strings.IsConsumed();
@@ -112,18 +111,22 @@ bool ColumnView::ReadShapes(ByteReader& columns) {
 }
 
 bool ColumnView::ReadFields(ByteReader& columns, ByteReader& strings, FieldList& list) {
-  list.fields.clear();
+  // The fields of the previous block are overwritten, since clearing them would take as long.
   list.max_row_bytes = 0;
-  while (list.fields.size() < kMaxFields) {
-    FieldView& field = list.fields.emplace_back();
+  for (std::size_t index = 0; index < kMaxFields; ++index) {
+    FieldView& field = index < list.fields.size() ? list.fields[index] : list.fields.emplace_back();
+    field.text = {};
+    field.min_bytes = field.max_bytes = 0;
+    field.values.unpacked = field.lengths.unpacked = nullptr;
     field.kind = static_cast<FieldKind>(columns.ReadByte());
     field.prefix = strings.ReadBytes(columns.ReadVarint());
     const char* const start = columns.remaining().data();
     if (!ReadCells(columns, strings, list.rows.size(), field)) return false;
     field.encoded = {start, columns.remaining().data()};
     list.max_row_bytes += field.prefix.size() + field.max_bytes;
-    if (field.kind == FieldKind::kEnd)
-      return !columns.failed() && !strings.failed() && list.max_row_bytes <= raw_bytes_;
+    if (field.kind != FieldKind::kEnd) continue;
+    list.fields.resize(index + 1);
+    return !columns.failed() && !strings.failed() && list.max_row_bytes <= raw_bytes_;
   }
   return false;
 }

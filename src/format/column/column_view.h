@@ -16,7 +16,8 @@ namespace rpstore::format {
 
 using RowIndex = std::uint16_t;
 
-// One field of a block, still packed. Its cells are numbered within its list.
+// One field of a block, still packed. Its cells are numbered within its list. Members that its
+// kind does not use are unspecified.
 struct FieldView {
   // Returns an entry of a kDictionary, or a cell of a kText.
   std::string_view GetString(std::size_t index) const {
@@ -53,7 +54,8 @@ class ColumnView {
   bool Open(const BlockHeader& header);
 
   FieldList& keys() { return keys_; }
-  // By shape index. A shape without rows, and that of the tombstones, has no fields.
+  // By shape index. Only the shapes that have rows, except that of the tombstones, have valid
+  // fields.
   std::span<FieldList> shapes() { return shapes_; }
   // The encoded shape indexes of all rows.
   std::string_view encoded_shapes() const { return encoded_shapes_; }

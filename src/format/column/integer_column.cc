@@ -175,6 +175,7 @@ bool LocateIntegers(ByteReader& reader, std::uint64_t limit, std::size_t count,
   column.count = count;
   column.has_deltas = header.mode == Mode::kDeltas;
   if (column.has_deltas) {
+    column.width = 0;
     reader.ReadVarint();
     for (std::size_t first = 0; first < count; first += kDeltaGroupSize) {
       const unsigned width = reader.ReadByte();

@@ -39,6 +39,7 @@ class RandomRecords {
                            space_, DrawMemberValue(member.kind, key));
     }
     value += '}';
+    if (object_period_ != 0 && DrawBelow(object_period_) != 0) value.erase(0, DrawBelow(3) + 1);
     return mutation_period_ != 0 && DrawBelow(mutation_period_) == 0 ? MutateText(value) : value;
   }
 
@@ -64,7 +65,7 @@ class RandomRecords {
   }
 
  private:
-  static constexpr std::size_t kValueKindCount = 20;
+  static constexpr std::size_t kValueKindCount = 21;
 
   struct Member {
     std::string name;
@@ -118,6 +119,8 @@ class RandomRecords {
         return fmt::format("\"{}-{:02}-{}\"", 2000 + small, large % 13, large);
       case 18:
         return std::string(key.substr(key.size() - 2));
+      case 19:
+        return fmt::format("[{}.{:0{}},{}]", small, large, small % 5, DrawFrom({"1", "-1"}));
       default:
         return fmt::format("{}{:016}e{}", 1 + small % 2, large, small);
     }
@@ -151,6 +154,8 @@ class RandomRecords {
   std::mt19937_64 random_;
   const std::size_t key_kind_ = DrawBelow(3);
   const std::size_t mutation_period_ = DrawBelow(2) * (1 + DrawBelow(100));
+  const std::size_t object_period_ =
+      DrawBelow(10) == 0 ? 200 : 0;  // If not 0, few values are objects.
   const bool may_reorder_ = DrawBelow(8) == 0;
   const std::string space_ = DrawFrom({"", "", " "});
   std::vector<Member> members_;
