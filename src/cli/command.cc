@@ -177,10 +177,14 @@ Status RunAndFlush(const std::function<Status()>& action) {
 }  // namespace
 
 Command Command::AddSubcommand(const std::string& name, const std::string& help) {
-  return {*app_->add_subcommand(name, help), *selected_action_};
+  Command subcommand(*app_->add_subcommand(name, help), *selected_action_);
+  subcommand.defines_options_ =
+      defines_options_ && (selected_name_.empty() || name == selected_name_);
+  return subcommand;
 }
 
 void Command::AddOption(const std::string& name, Target target, const std::string& help) {
+  if (!defines_options_) return;
   std::visit(OptionAdder{*app_, name, help}, target);
   app_->get_option(name)->check(
       [](const std::string& text) { return std::string(text.empty() ? "the value is empty" : ""); },
@@ -191,31 +195,37 @@ void Command::AddOption(const std::string& name, Target target, const std::strin
 }
 
 void Command::AllowEmptyValue(const std::string& name) {
+  if (!defines_options_) return;
   app_->get_option(name)->get_validator(kEmptyValueValidator)->active(false);
 }
 
 void Command::AddRequiredOption(const std::string& name, Target target, const std::string& help) {
+  if (!defines_options_) return;
   AddOption(name, target, help);
   app_->get_option(name)->required();
 }
 
 void Command::AddRepeatedOption(const std::string& name, std::vector<std::string>* target,
                                 const std::string& help) {
+  if (!defines_options_) return;
   AddOption(name, target, help);
   app_->get_option(name)->delimiter('\0');
 }
 
 void Command::AddChoice(const std::string& name, std::string* target,
                         const std::vector<std::string>& choices, const std::string& help) {
+  if (!defines_options_) return;
   AddOption(name, target, help);
   app_->get_option(name)->transform(CLI::IsMember(choices, CLI::ignore_case));
 }
 
 void Command::AddFlag(const std::string& name, bool* target, const std::string& help) {
+  if (!defines_options_) return;
   app_->add_flag(name, *target, help);
 }
 
 void Command::SetEnvironmentVariable(const std::string& name, const std::string& variable) {
+  if (!defines_options_) return;
   app_->get_option(name)->envname(variable);
 }
 
@@ -237,7 +247,8 @@ int RunCommandLine(int argument_count, char** arguments) {
   app.set_version_flag("--version", "rpstore " RPSTORE_VERSION);
   app.require_subcommand(0, 1);
   std::function<Status()> action;
-  Command root(app, action);
+  const std::string first_argument = argument_count > 1 ? arguments[1] : "";
+  Command root(app, action, first_argument.starts_with('-') ? "" : first_argument);
   for (auto* add_commands : GetRegistrations()) add_commands(root);
   try {
     std::vector<std::string> separated =

@@ -31,8 +31,10 @@ class Command {
                               std::uint64_t*, std::optional<std::uint64_t>*, double*,
                               std::chrono::nanoseconds*, ByteSize*>;
 
-  Command(CLI::App& app, std::function<Status()>& selected_action)
-      : app_(&app), selected_action_(&selected_action) {}
+  // With a `selected_name`, the other subcommands get no options. Defining all takes a sixth of the
+  // time of a short command.
+  Command(CLI::App& app, std::function<Status()>& selected_action, std::string selected_name = "")
+      : app_(&app), selected_action_(&selected_action), selected_name_(std::move(selected_name)) {}
 
   Command AddSubcommand(const std::string& name, const std::string& help);
   // A `name` without leading dashes is positional. An empty value is a usage error.
@@ -58,6 +60,8 @@ class Command {
  private:
   CLI::App* app_;
   std::function<Status()>* selected_action_;
+  std::string selected_name_;
+  bool defines_options_ = true;
 };
 
 // Each command file defines one of these at namespace scope to add its subcommands to the root.

@@ -1,6 +1,7 @@
 #include "http/scan_response.h"
 
 #include "base/error.h"
+#include "query/record_prefetch.h"
 #include "transfer/record_output.h"
 
 namespace rpstore {
@@ -104,7 +105,9 @@ Status ScanResponseBuilder::AppendRecords(const ScanResult& batch) {
     record_count_ += batch.records.size();
     return Status::Ok();
   }
-  for (const Record& record : batch.records) {
+  for (std::size_t index = 0; index < batch.records.size(); ++index) {
+    query::PrefetchLaterRecord(batch.records, index);
+    const Record& record = batch.records[index];
     if (format_ == ScanFormat::kCsv) {
       AppendCsvRow(record, *output_);
     } else {
@@ -146,7 +149,8 @@ Status ScanResponseBuilder::AppendRows(Rows rows) {
 
 Status ScanResponseBuilder::AppendWithheldRows() {
   const std::size_t first_row = record_count_;
-  Status status = encoder_->TakeOutputs([this](Rows rows) { return AppendRows(std::move(rows)); });
+  Status status =
+      encoder_->ConsumeOutputs([this](Rows rows) { return AppendRows(std::move(rows)); });
   // After a failure, this is the share of the rows that were appended.
   input_bytes_ += std::exchange(withheld_input_bytes_, 0) * (record_count_ - first_row) /
                   std::max<std::size_t>(std::exchange(withheld_record_count_, 0), 1);

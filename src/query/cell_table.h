@@ -16,12 +16,13 @@ namespace rpstore::query {
 
 enum class CellType : std::uint8_t {
   kMissing,
-  // The text of these five is that of a JsonValue, so it is UTF-8.
+  // The text of these six is that of a JsonValue, so it is UTF-8.
   kNull,
   kBoolean,
   kNumber,
-  kString,
+  kPlainString,  // Needs no escape in JSON.
   kContainer,
+  kString,
   kBytes,  // A key, a part of one or a whole value.
   kTime,   // The text is in UTC. CellTable::GetTime has the value.
 };
@@ -30,16 +31,15 @@ class Cell {
  public:
   Cell() = default;
   Cell(CellType type, std::string_view text)
-      : data_(text.data()), size_(static_cast<std::uint32_t>(text.size())), type_(type) {}
+      : data_(text.data()), size_and_type_(text.size() << 8 | static_cast<std::size_t>(type)) {}
 
-  CellType type() const { return type_; }
-  std::string_view text() const { return {data_, size_}; }
-  bool IsNull() const { return type_ <= CellType::kNull; }
+  CellType type() const { return static_cast<CellType>(size_and_type_ & 0xff); }
+  std::string_view text() const { return {data_, size_and_type_ >> 8}; }
+  bool IsNull() const { return type() <= CellType::kNull; }
 
  private:
   const char* data_ = nullptr;
-  std::uint32_t size_ = 0;
-  CellType type_ = CellType::kMissing;
+  std::size_t size_and_type_ = 0;  // One word, so that a cell is two stores.
 };
 
 // Some rows of a result, before they get an output format. The cells point into their records.
@@ -58,15 +58,16 @@ class CellTable {
       buffer_ = AllocatePooledBuffer(cell_count * sizeof(Cell));
       cells_ = reinterpret_cast<Cell*>(buffer_.get());
     }
-    std::uninitialized_value_construct_n(cells_, cell_count);
+    if (cell_count > 0) std::memset(buffer_.get(), 0, cell_count * sizeof(Cell));
     column_count_ = column_count;
+    row_count_ = row_count;
     times_.resize(row_count);
     first_row_ = first_row;
     texts_.clear();
   }
 
   std::size_t column_count() const { return column_count_; }
-  std::size_t row_count() const { return times_.size(); }
+  std::size_t row_count() const { return row_count_; }
   std::size_t first_row() const { return first_row_; }
 
   std::span<const Cell> GetColumn(std::size_t column) const {
@@ -85,6 +86,7 @@ class CellTable {
   Cell* cells_ = nullptr;  // Column by column.
   std::size_t capacity_ = 0;
   std::size_t column_count_ = 0;
+  std::size_t row_count_ = 0;
   std::size_t first_row_ = 0;
   std::vector<Timestamp> times_;
   std::deque<std::string> texts_;
@@ -92,7 +94,7 @@ class CellTable {
 
 // Returns the end of the copy. For the length of a typical cell, a call of memcpy costs more than
 // the copy.
-inline char* CopyText(std::string_view text, char* output) {
+[[gnu::always_inline]] inline char* CopyText(std::string_view text, char* output) {
   const std::size_t size = text.size();
   const auto copy_both_ends = [&](std::size_t width) {
     std::memcpy(output, text.data(), width);

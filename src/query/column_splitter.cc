@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <functional>
 
+#include "format/byte_coding.h"
 #include "query/naming.h"
+#include "query/record_prefetch.h"
 #include "query/table_query.h"
 
 namespace rpstore::query {
@@ -11,6 +13,7 @@ namespace {
 
 constexpr std::size_t kMaxDiscoveredNameBytes = 256;
 
+// For a value without escapes.
 CellType ToCellType(JsonType type) {
   static_assert(static_cast<int>(JsonType::kNull) + 1 == static_cast<int>(CellType::kNull) &&
                 static_cast<int>(JsonType::kArray) + 1 == static_cast<int>(CellType::kContainer));
@@ -20,6 +23,21 @@ CellType ToCellType(JsonType type) {
 bool PointsInto(std::string_view part, std::string_view whole) {
   return std::less_equal()(whole.data(), part.data()) &&
          std::less()(part.data(), whole.data() + whole.size());
+}
+
+// A call of memcmp would cost more than the comparison.
+[[gnu::always_inline]] inline bool IsSameName(std::string_view left, std::string_view right) {
+  const std::size_t size = left.size();
+  if (size != right.size()) return false;
+  const auto has_same_ends = [&]<typename Word>(Word /*type*/) {
+    const auto get_difference = [&](std::size_t offset) {
+      return format::LoadInteger<Word>(&left[offset]) ^ format::LoadInteger<Word>(&right[offset]);
+    };
+    return (get_difference(0) | get_difference(size - sizeof(Word))) == 0;
+  };
+  if (size < 2 || size > 16) return left == right;
+  if (size <= 4) return has_same_ends(std::uint16_t{});
+  return size <= 8 ? has_same_ends(std::uint32_t{}) : has_same_ends(std::uint64_t{});
 }
 
 }  // namespace
@@ -75,43 +93,69 @@ ColumnSplitter::ColumnSplitter(const std::vector<std::string>& names, bool selec
 
 inline std::size_t ColumnSplitter::FindMember(std::string_view member, std::size_t predecessor) {
   std::size_t& successor = members_[predecessor].successor;
-  if (successor != 0 && members_[successor].member == member) return successor;
+  if (successor != 0 && IsSameName(members_[successor].member, member)) return successor;
+  // An optional member may be absent.
+  const std::size_t next_successor = members_[successor].successor;
+  if (next_successor != 0 && IsSameName(members_[next_successor].member, member))
+    return next_successor;
   const auto entry = member_indexes_.find(absl::string_view(member.data(), member.size()));
   return entry == member_indexes_.end() ? 0 : successor = entry->second;
 }
 
-bool ColumnSplitter::RepeatsKey(const JsonMember& member, const Record& record,
+bool ColumnSplitter::SkipMember(std::string_view name, std::string_view text, const Record& record,
                                 const std::optional<DecodedKey>& key) {
-  const std::string_view text = member.value.text;
-  if (!key) return member.name == "key" && text == record.key;
-  if (member.name == "time") return time_formatter_.IsSameTime(text, key->time);
-  return (member.name == "route" && text == key->route) || (member.name == "id" && text == key->id);
+  const bool repeats_key = key ? (name == "route" && text == key->route) ||
+                                     (name == "id" && text == key->id) ||
+                                     (name == "time" && time_formatter_.IsSameTime(text, key->time))
+                               : name == "key" && text == record.key;
+  if (!repeats_key) required_.AddMember(name);
+  return repeats_key;
 }
 
-inline bool ColumnSplitter::SplitMembers(const Record& record, const std::optional<DecodedKey>& key,
-                                         std::size_t row) {
-  if (!reader_.ReadObject(record.value)) return false;
-  bool shows_all = !reader_.members().empty();
+bool ColumnSplitter::ParseMembers(const Record& record, const std::optional<DecodedKey>& key,
+                                  std::size_t row) {
+  bool shows_all = reader_.ReadObject(record.value) && !reader_.members().empty();
+  required_.has_other_value |= !shows_all;
+  const bool adds_layout = layouts_.AcceptsLayout();
+  tags_.clear();
   std::size_t predecessor = 0;
   for (const JsonMember& member : reader_.members()) {
     const std::size_t index = FindMember(member.name, predecessor);
+    const std::string_view text = member.value.text;
+    if (adds_layout) tags_.push_back(index);
     if (index == 0) {
-      if (!selects_all_ || RepeatsKey(member, record, key)) continue;
-      required_.AddMember(member.name);
-      shows_all = false;
+      if (selects_all_) shows_all &= SkipMember(member.name, text, record, key);
       continue;
     }
-    const std::string_view text = member.value.text;
-    const Cell cell(ToCellType(member.value.type),
-                    PointsInto(text, record.value) ? text : table_.StoreText(text));
-    SetCell(members_[index].column, row, cell);
-    if (!key) SetCell(members_[index].key_part_column, row, cell);
+    SetMemberCells(members_[index], key.has_value(), row,
+                   PointsInto(text, record.value)
+                       ? Cell(ToCellType(member.value.type), text)
+                       : Cell(CellType::kString, table_.StoreText(text)));
     predecessor = index;
+  }
+  if (adds_layout) layouts_.AddLayout(record.value, reader_.members(), tags_);
+  return shows_all;
+}
+
+[[gnu::always_inline]] inline bool ColumnSplitter::SplitMembers(
+    const Record& record, const std::optional<DecodedKey>& key, std::size_t row) {
+  const std::span<const ObjectLayoutCache::Member> layout = layouts_.FindMembers(record.value);
+  if (layout.empty()) return ParseMembers(record, key, row);
+  const char* const value = record.value.data();
+  bool shows_all = true;
+  for (const ObjectLayoutCache::Member& member : layout) {
+    const std::string_view text(value + member.text_offset, member.text_size);
+    if (member.tag != 0) {
+      SetMemberCells(members_[member.tag], key.has_value(), row, {ToCellType(member.type), text});
+    } else if (selects_all_) {
+      shows_all &= SkipMember({value + member.name_offset, member.name_size}, text, record, key);
+    }
   }
   return shows_all;
 }
 
-inline void ColumnSplitter::SplitRecord(const Record& record, std::size_t row) {
+[[gnu::always_inline]] inline void ColumnSplitter::SplitRecord(const Record& record,
+                                                               std::size_t row) {
   const std::optional<DecodedKey> key = decodes_keys_ ? DecodeKey(record.key) : std::nullopt;
   (key ? required_.has_codec_key : required_.has_other_key) = true;
   if (key) {
@@ -125,14 +169,16 @@ inline void ColumnSplitter::SplitRecord(const Record& record, std::size_t row) {
     SetCell(key_column_, row, {CellType::kBytes, record.key});
   const bool reads_members = selects_all_ || members_.size() > 1;
   const bool shows_all = reads_members && SplitMembers(record, key, row);
-  required_.has_other_value |= reader_.members().empty();
   if (!selects_all_ || !shows_all) SetCell(value_column_, row, {CellType::kBytes, record.value});
 }
 
 const CellTable& ColumnSplitter::SplitRecords(std::span<const Record> records,
                                               std::size_t first_row) {
   table_.Reset(column_count_, records.size(), first_row);
-  for (std::size_t row = 0; row < records.size(); ++row) SplitRecord(records[row], row);
+  for (std::size_t row = 0; row < records.size(); ++row) {
+    PrefetchLaterRecord(records, row);
+    SplitRecord(records[row], row);
+  }
   return table_;
 }
 

@@ -11,6 +11,7 @@
 #include "query/cell_table.h"
 #include "query/cell_time.h"
 #include "query/json_members.h"
+#include "query/object_layout_cache.h"
 #include "rpstore/types.h"
 
 namespace rpstore::query {
@@ -58,12 +59,18 @@ class ColumnSplitter {
   };
 
   void SplitRecord(const Record& record, std::size_t row);
-  // Returns whether the members' columns show the whole value.
+  // These two return whether the members' columns show the whole value.
   bool SplitMembers(const Record& record, const std::optional<DecodedKey>& key, std::size_t row);
+  bool ParseMembers(const Record& record, const std::optional<DecodedKey>& key, std::size_t row);
   // Returns the index in `members_`, or 0.
   std::size_t FindMember(std::string_view member, std::size_t predecessor);
-  bool RepeatsKey(const JsonMember& member, const Record& record,
+  // For a member without a column. Returns false if it needs one, since it does not repeat the key.
+  bool SkipMember(std::string_view name, std::string_view text, const Record& record,
                   const std::optional<DecodedKey>& key);
+  void SetMemberCells(const MemberColumns& member, bool has_key_parts, std::size_t row, Cell cell) {
+    SetCell(member.column, row, cell);
+    if (!has_key_parts) SetCell(member.key_part_column, row, cell);
+  }
   void SetCell(std::size_t column, std::size_t row, Cell cell) {
     if (column != kNoColumn) table_.GetCell(column, row) = cell;
   }
@@ -80,6 +87,8 @@ class ColumnSplitter {
   std::vector<MemberColumns> members_{1};
   absl::flat_hash_map<std::string, std::size_t> member_indexes_;
   JsonMemberReader reader_;
+  ObjectLayoutCache layouts_;  // Its tags are indexes in `members_`.
+  std::vector<std::uint32_t> tags_;
   TimeFormatter time_formatter_;
   RequiredColumns required_;
   CellTable table_;

@@ -1,9 +1,11 @@
 #include "query/group_counter.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <compare>
 #include <cstring>
 #include <utility>
@@ -43,6 +45,7 @@ Timestamp DecodeTime(const Cell& cell) {
 struct Group {
   std::string_view encoded_cells;
   std::uint64_t count = 0;
+  std::uint64_t sort_key = 0;
 };
 
 class GroupOrder {
@@ -58,12 +61,31 @@ class GroupOrder {
   }
 
   std::weak_ordering CompareGroups(Group left, Group right) const {
+    if (left.sort_key != right.sort_key) return left.sort_key <=> right.sort_key;
     for (const std::uint8_t is_numeric : is_numeric_) {
       const std::weak_ordering order = CompareCells(
           DecodeCell(left.encoded_cells), DecodeCell(right.encoded_cells), is_numeric != 0);
       if (std::is_neq(order)) return order;
     }
     return std::weak_ordering::equivalent;
+  }
+
+  // Groups with different keys are in the order of their keys, which is far cheaper to compare.
+  std::uint64_t ComputeSortKey(Group group) const {
+    constexpr std::uint64_t kSignBit = std::uint64_t{1} << 63;
+    const Cell cell = DecodeCell(group.encoded_cells);
+    const std::string_view text = cell.text();
+    std::uint64_t key = 0;
+    if (cell.type() == CellType::kTime) {
+      key = format::LoadInteger<std::uint64_t>(text.data()) ^ kSignBit;
+    } else if (is_numeric_.front() == 0) {
+      for (std::size_t index = 0; index < sizeof(key); ++index)
+        key = key << 8 | (index < text.size() ? static_cast<std::uint8_t>(text[index]) : 0);
+    } else if (double number = 0; absl::SimpleAtod({text.data(), text.size()}, &number)) {
+      key = std::bit_cast<std::uint64_t>(number + 0.0);  // The sum makes a negative zero positive.
+      key = (key & kSignBit) != 0 ? ~key : key | kSignBit;
+    }
+    return static_cast<std::uint64_t>(GetRank(cell)) << 62 | key >> 2;
   }
 
  private:
@@ -85,7 +107,9 @@ class GroupOrder {
 // Sorts `groups`, and merges those that differ only in spelling, as 1 and 1.0 do.
 void SortAndMergeGroups(std::vector<Group>& groups, std::size_t column_count) {
   const GroupOrder order(groups, column_count);
+  for (Group& group : groups) group.sort_key = order.ComputeSortKey(group);
   std::ranges::sort(groups, [&](const Group& left, const Group& right) {
+    if (left.sort_key != right.sort_key) return left.sort_key < right.sort_key;
     const std::weak_ordering result = order.CompareGroups(left, right);
     return std::is_eq(result) ? left.encoded_cells < right.encoded_cells : std::is_lt(result);
   });

@@ -66,11 +66,18 @@ class TableEncoder {
     }
   }
 
+  // Returns the outputs that were not taken, in order.
+  std::vector<Output> TakeOutputs() {
+    EncodeFirstEntries(entries_.size());
+    std::vector<Output> outputs;
+    for (Entry& entry : std::exchange(entries_, {})) outputs.push_back(std::move(*entry.output));
+    return outputs;
+  }
+
   // Passes each output to `consume`, in order, until that fails. It frees their records meanwhile.
-  Status TakeOutputs(const std::function<Status(Output)>& consume) {
-    constexpr std::size_t kChunksPerRound = 8 * kMaxParallelWorkers;
+  Status ConsumeOutputs(const std::function<Status(Output)>& consume) {
     for (; !entries_.empty(); entries_.pop_front()) {
-      if (!entries_.front().output) EncodeFirstEntries(encodes_early_ ? kChunksPerRound : 1);
+      if (!entries_.front().output) EncodeFirstEntries(1);
       RP_RETURN_IF_ERROR(consume(std::move(*entries_.front().output)));
     }
     return Status::Ok();

@@ -68,21 +68,29 @@ struct ColumnSummary {
   CellKinds kinds = 0;  // Without kBinary, which is cheaper to find in the copied bytes.
   std::size_t null_count = 0;
   std::size_t text_bytes = 0;
+  bool has_bytes = false;  // Cells that need not be UTF-8.
 };
 
 ColumnSummary SummarizeColumn(std::span<const Cell> cells) {
-  ColumnSummary summary;
+  const auto get_bit = [](CellType type) { return 1U << static_cast<unsigned>(type); };
+  unsigned types = 0;
+  std::size_t text_bytes = 0;
   for (const Cell& cell : cells) {
-    summary.text_bytes += cell.text().size();
-    if (cell.IsNull()) {
-      ++summary.null_count;
-    } else if (cell.type() == CellType::kNumber) {
-      summary.kinds |= ClassifyNumber(cell.text());
-    } else {
-      summary.kinds |= cell.type() == CellType::kTime      ? kTime
-                       : cell.type() == CellType::kBoolean ? kBoolean
-                                                           : kText;
-    }
+    types |= get_bit(cell.type());
+    text_bytes += cell.text().size();
+  }
+  const auto has_type = [&](CellType type) { return (types & get_bit(type)) != 0; };
+  ColumnSummary summary{.text_bytes = text_bytes, .has_bytes = has_type(CellType::kBytes)};
+  if (has_type(CellType::kMissing) || has_type(CellType::kNull))
+    summary.null_count = std::ranges::count_if(cells, [](Cell cell) { return cell.IsNull(); });
+  if (has_type(CellType::kBoolean)) summary.kinds |= kBoolean;
+  if (has_type(CellType::kTime)) summary.kinds |= kTime;
+  if (has_type(CellType::kPlainString) || has_type(CellType::kString) ||
+      has_type(CellType::kContainer) || summary.has_bytes)
+    summary.kinds |= kText;
+  if (!has_type(CellType::kNumber)) return summary;
+  for (const Cell& cell : cells) {
+    if (cell.type() == CellType::kNumber) summary.kinds |= ClassifyNumber(cell.text());
   }
   return summary;
 }
@@ -125,28 +133,27 @@ void WriteNumbers(std::span<const Cell> cells, Number* output) {
 }
 
 // Returns whether each cell is UTF-8.
-bool WriteTexts(std::span<const Cell> cells, std::int32_t* offsets, char* data) {
+bool WriteTexts(std::span<const Cell> cells, bool has_bytes, std::int32_t* offsets, char* data) {
   char* cursor = data;
-  bool has_bytes = false;
   *offsets = 0;
-  for (const Cell& cell : cells) {
+  for (const Cell cell : cells) {
     if (!cell.IsNull()) cursor = CopyText(cell.text(), cursor);
     *++offsets = static_cast<std::int32_t>(cursor - data);
-    has_bytes |= cell.type() == CellType::kBytes;
   }
   return !has_bytes || IsAscii({data, cursor}) ||
          std::ranges::all_of(cells, [](const Cell& cell) { return IsValidUtf8(cell.text()); });
 }
 
 // Writes the buffers of a column to `output`. May add kBinary to `kinds`.
-Column WriteColumn(const CellTable& table, std::size_t index, std::size_t null_count,
+Column WriteColumn(const CellTable& table, std::size_t index, const ColumnSummary& summary,
                    const BufferSizes& sizes, CellKinds& kinds, char* output) {
   const std::span<const Cell> cells = table.GetColumn(index);
   auto* const offsets = reinterpret_cast<std::int32_t*>(output + sizes.validity);
   char* const data = output + sizes.validity + sizes.offsets;
   auto* const integers = reinterpret_cast<std::int64_t*>(data);
   std::memset(output, 0xff, sizes.validity);
-  if (null_count > 0) WriteBitmap(cells, output, [](const Cell& cell) { return !cell.IsNull(); });
+  if (summary.null_count > 0)
+    WriteBitmap(cells, output, [](const Cell& cell) { return !cell.IsNull(); });
   const ColumnType layout = ChooseLayout(kinds);
   if (layout == ColumnType::kBoolean) {
     WriteBitmap(cells, data, [](const Cell& cell) { return cell.text() == "true"; });
@@ -157,30 +164,30 @@ Column WriteColumn(const CellTable& table, std::size_t index, std::size_t null_c
   } else if (layout == ColumnType::kTimestamp) {
     for (std::size_t row = 0; row < cells.size(); ++row)
       integers[row] = cells[row].IsNull() ? 0 : table.GetTime(row).time_since_epoch().count();
-  } else if (!WriteTexts(cells, offsets, data)) {
+  } else if (!WriteTexts(cells, summary.has_bytes, offsets, data)) {
     kinds |= kBinary;
   }
-  return {null_count, reinterpret_cast<const std::uint8_t*>(output),
+  return {summary.null_count, reinterpret_cast<const std::uint8_t*>(output),
           sizes.offsets > 0 ? offsets : nullptr, data};
 }
 
 // The types allow for the cells of `table`, and for `kinds`.
 TypedChunk EncodeChunk(const CellTable& table, std::vector<CellKinds> kinds) {
   ColumnBatch batch{.row_count = table.row_count()};
-  std::vector<std::pair<std::size_t, BufferSizes>> plans;
+  std::vector<std::pair<ColumnSummary, BufferSizes>> plans;
   for (std::size_t index = 0; index < table.column_count(); ++index) {
     const ColumnSummary summary = SummarizeColumn(table.GetColumn(index));
     kinds[index] |= summary.kinds;
-    plans.emplace_back(summary.null_count, BufferSizes(ChooseLayout(kinds[index]),
-                                                       table.row_count(), summary.text_bytes));
+    plans.emplace_back(
+        summary, BufferSizes(ChooseLayout(kinds[index]), table.row_count(), summary.text_bytes));
     batch.buffer_bytes += plans.back().second.GetTotal();
   }
   // A small buffer is aligned only to its elements.
   const std::shared_ptr<char[]> buffer = AllocatePooledBuffer(batch.buffer_bytes + 8);
   char* cursor = buffer.get() + (-reinterpret_cast<std::uintptr_t>(buffer.get()) & 7);
   for (std::size_t index = 0; index < table.column_count(); ++index) {
-    const auto& [null_count, sizes] = plans[index];
-    batch.columns.push_back(WriteColumn(table, index, null_count, sizes, kinds[index], cursor));
+    const auto& [summary, sizes] = plans[index];
+    batch.columns.push_back(WriteColumn(table, index, summary, sizes, kinds[index], cursor));
     cursor += sizes.GetTotal();
   }
   batch.buffer = buffer;
@@ -229,10 +236,7 @@ QueryResult TypedTableBuilder::TakeResult() {
     return std::ranges::equal(chunk.kinds, kinds, {}, ChooseLayout, ChooseLayout);
   });
   QueryResult result{.schema = MakeSchema(names, kinds)};
-  std::ignore = encoder_.TakeOutputs([&](TypedChunk chunk) {
-    result.batches.push_back(std::move(chunk.batch));
-    return Status::Ok();
-  });
+  for (TypedChunk& chunk : encoder_.TakeOutputs()) result.batches.push_back(std::move(chunk.batch));
   return result;
 }
 

@@ -60,19 +60,17 @@ CellTable MakeHeaderTable(const std::vector<std::string>& names) {
 }
 
 // Returns false, and appends nothing, if the cell is not UTF-8.
-inline bool TryAppendJsonValue(const Cell& cell, TextWriter& writer) {
-  if (cell.type() == CellType::kString || cell.type() >= CellType::kBytes)
-    return writer.TryAppendJsonString(cell.text());
-  std::string_view text = cell.type() == CellType::kMissing ? "null" : cell.text();
-  if (cell.type() == CellType::kContainer) {
-    // Line breaks can only be whitespace there, and would end a line of JSON Lines.
-    const auto is_line_break = [](char byte) { return byte == '\n' || byte == '\r'; };
-    for (const char* end; (end = std::ranges::find_if(text, is_line_break)) != text.end();
-         text = {end + 1, text.end()}) {
-      writer.Append({text.begin(), end});
-    }
+[[gnu::always_inline]] inline bool TryAppendJsonValue(Cell cell, TextWriter& writer) {
+  if (cell.type() == CellType::kPlainString || cell.type() == CellType::kTime) {
+    writer.AppendPlainString(cell.text());
+    return true;
   }
-  writer.Append(text);
+  if (cell.type() >= CellType::kString) return writer.TryAppendJsonString(cell.text());
+  if (cell.type() == CellType::kContainer) {
+    writer.AppendJsonOnOneLine(cell.text());
+  } else {
+    writer.Append(cell.type() == CellType::kMissing ? "null" : cell.text());
+  }
   return true;
 }
 
@@ -88,13 +86,16 @@ std::string FormatCsvHeader(const std::vector<std::string>& names) {
 
 std::string FormatCsvRows(const CellTable& table, absl::TimeZone zone) {
   const std::size_t last_column = table.column_count() - 1;
-  return FormatCells(table, zone, 1,
-                     [=](Cell cell, std::size_t /*row*/, std::size_t column, TextWriter& writer) {
-                       // Readers skip an empty line.
-                       if (last_column == 0 && cell.text().empty()) writer.Append("\"\"");
-                       writer.AppendCsvCell(cell.text());
-                       writer.Append(column == last_column ? '\n' : ',');
-                     });
+  return FormatCells(
+      table, zone, 1, [=](Cell cell, std::size_t /*row*/, std::size_t column, TextWriter& writer) {
+        // Readers skip an empty line.
+        if (last_column == 0 && cell.text().empty()) writer.Append("\"\"");
+        const bool needs_no_escape =
+            cell.type() == CellType::kTime || cell.type() < CellType::kNumber ||
+            (cell.type() == CellType::kNumber && !cell.text().starts_with('-'));
+        needs_no_escape ? writer.Append(cell.text()) : writer.AppendCsvCell(cell.text());
+        writer.Append(column == last_column ? '\n' : ',');
+      });
 }
 
 JsonRows FormatJsonRows(const CellTable& table, absl::TimeZone zone, JsonCells cells) {
@@ -103,7 +104,10 @@ JsonRows FormatJsonRows(const CellTable& table, absl::TimeZone zone, JsonCells c
   result.rows = FormatCells(
       table, zone, 3, [&](Cell cell, std::size_t row, std::size_t column, TextWriter& writer) {
         if (column == 0) writer.Append(",\n[");
-        if (cells == JsonCells::kText) cell = {CellType::kBytes, cell.text()};
+        if (cells == JsonCells::kText && cell.type() != CellType::kTime) {
+          cell = {cell.type() <= CellType::kPlainString ? CellType::kPlainString : CellType::kBytes,
+                  cell.text()};
+        }
         if (!TryAppendJsonValue(cell, writer)) {
           AppendJsonText(cell.text(), writer);
           result.binary_cells +=
@@ -153,28 +157,24 @@ void ColumnAligner::AddWidths(const ColumnAligner& other) {
     widths_[column] = std::max(widths_[column], other.widths_[column]);
 }
 
-std::string ColumnAligner::AlignRows(std::string_view rows) const {
+void ColumnAligner::AppendAlignedRows(std::string_view rows, std::string& output) const {
   constexpr std::size_t kGapWidth = 2;
   const bool is_ascii = IsAscii(rows);
-  std::string output;
-  {
-    TextWriter writer(output, rows.size() * 5 / 4);
-    std::size_t padding = 0;  // Not written before the end of a row.
-    for (std::size_t column = 0; !rows.empty();) {
-      const bool ends_row = column + 1 == widths_.size();
-      const std::string_view text = rows.substr(0, rows.find(ends_row ? '\n' : '\t'));
-      rows.remove_prefix(text.size() + 1);
-      if (!text.empty()) writer.AppendSpaces(std::exchange(padding, 0));
-      writer.Append(text);
-      const std::size_t width = is_ascii ? text.size() : CountCharacters(text);
-      padding += std::max(widths_[column], width) - width + kGapWidth;
-      column = ends_row ? 0 : column + 1;
-      if (!ends_row) continue;
-      writer.Append('\n');
-      padding = 0;
-    }
+  TextWriter writer(output, rows.size() * 5 / 4);
+  std::size_t padding = 0;  // Not written before the end of a row.
+  for (std::size_t column = 0; !rows.empty();) {
+    const bool ends_row = column + 1 == widths_.size();
+    const std::string_view text = rows.substr(0, rows.find(ends_row ? '\n' : '\t'));
+    rows.remove_prefix(text.size() + 1);
+    if (!text.empty()) writer.AppendSpaces(std::exchange(padding, 0));
+    writer.Append(text);
+    const std::size_t width = is_ascii ? text.size() : CountCharacters(text);
+    padding += std::max(widths_[column], width) - width + kGapWidth;
+    column = ends_row ? 0 : column + 1;
+    if (!ends_row) continue;
+    writer.Append('\n');
+    padding = 0;
   }
-  return output;
 }
 
 std::string FormatPrintableHeader(const std::vector<std::string>& names, ColumnAligner& aligner) {

@@ -39,7 +39,7 @@ class ColumnAligner {
   void MeasureCell(std::size_t column, std::string_view text);
   void AddWidths(const ColumnAligner& other);
   // Requires that each column was measured.
-  std::string AlignRows(std::string_view rows) const;
+  void AppendAlignedRows(std::string_view rows, std::string& output) const;
 
  private:
   std::vector<std::size_t> widths_;

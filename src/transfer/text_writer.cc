@@ -141,6 +141,7 @@ void TextWriter::Grow(std::size_t size_bytes) {
   const std::size_t size = GetSize();
   output_.resize(size + size_bytes + std::max(kMinGrowthBytes, (size - start_size_) / 8));
   cursor_ = output_.data() + size;
+  end_ = output_.data() + output_.size();
 }
 
 void TextWriter::AppendQuoted(std::string_view text, char escape) {
@@ -179,16 +180,22 @@ bool TextWriter::TryAppendJsonString(std::string_view bytes) {
   });
   if (HasMatch(non_ascii) && !IsValidUtf8(bytes)) return false;
   if (!HasMatch(controls | escaped)) {
-    Reserve(bytes.size() + 2);
-    char* const end = query::CopyText(bytes, cursor_ + 1);
-    char* const start = std::exchange(cursor_, end + 1);
-    *start = *end = '"';
+    AppendPlainString(bytes);
   } else if (HasMatch(controls)) {
     AppendJsonStringWithControls(bytes);
   } else {
     AppendQuoted(bytes, '\\');
   }
   return true;
+}
+
+void TextWriter::AppendJsonOnOneLine(std::string_view json) {
+  Matches controls{};
+  VisitVectors(json, [&](Bytes vector) { controls |= vector < ' '; });
+  if (!HasMatch(controls)) return Append(json);
+  for (const char byte : json) {
+    if (byte != '\n' && byte != '\r') Append(byte);
+  }
 }
 
 void TextWriter::AppendCsvCell(std::string_view cell) {
@@ -201,12 +208,15 @@ void TextWriter::AppendCsvCell(std::string_view cell) {
     quoted |= (vector == '"') | (vector == ',');
   });
   const bool needs_quotes = HasMatch(separators | quoted) || cell.starts_with(kByteOrderMark);
-  const auto append = [&](std::string_view text) {
-    needs_quotes ? AppendQuoted(text, '"') : Append(text);
-  };
-  if (!MayStartFormula(cell.front()) && !HasMatch(separators)) return append(cell);
-  const std::optional<std::string> escaped = EscapeFormulas(cell);
-  append(escaped ? *escaped : cell);
+  if (!needs_quotes && !MayStartFormula(cell.front())) return Append(cell);
+  AppendSpecialCsvCell(cell, needs_quotes, MayStartFormula(cell.front()) || HasMatch(separators));
+}
+
+void TextWriter::AppendSpecialCsvCell(std::string_view cell, bool needs_quotes,
+                                      bool may_have_formula) {
+  const std::optional<std::string> escaped = may_have_formula ? EscapeFormulas(cell) : std::nullopt;
+  if (escaped) cell = *escaped;
+  needs_quotes ? AppendQuoted(cell, '"') : Append(cell);
 }
 
 void TextWriter::AppendPrintable(std::string_view bytes) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "query/cell_table.h"
 
@@ -13,7 +14,10 @@ namespace rpstore {
 class TextWriter {
  public:
   explicit TextWriter(std::string& output, std::size_t expected_bytes = 0)
-      : output_(output), start_size_(output.size()), cursor_(output.data() + start_size_) {
+      : output_(output),
+        start_size_(output.size()),
+        cursor_(output.data() + start_size_),
+        end_(cursor_) {
     Reserve(expected_bytes);
   }
   TextWriter(const TextWriter&) = delete;
@@ -24,13 +28,19 @@ class TextWriter {
   std::string_view GetText() const { return {output_.data(), GetSize()}; }
   void Truncate(std::size_t size) { cursor_ = output_.data() + size; }
 
-  void Append(char character) {
+  [[gnu::always_inline]] void Append(char character) {
     Reserve(1);
-    *cursor_++ = character;
+    *std::exchange(cursor_, cursor_ + 1) = character;
   }
-  void Append(std::string_view text) {
+  [[gnu::always_inline]] void Append(std::string_view text) {
     Reserve(text.size());
     cursor_ = query::CopyText(text, cursor_);
+  }
+  // Appends `text`, which needs no escapes, in quotes.
+  [[gnu::always_inline]] void AppendPlainString(std::string_view text) {
+    Reserve(text.size() + 2);
+    char* const start = std::exchange(cursor_, cursor_ + text.size() + 2);
+    *start = *query::CopyText(text, start + 1) = '"';
   }
   void AppendSpaces(std::size_t count) {
     Reserve(count);
@@ -39,6 +49,8 @@ class TextWriter {
 
   // Returns false, and appends nothing, if `bytes` is not UTF-8.
   bool TryAppendJsonString(std::string_view bytes);
+  // Omits the line breaks of the JSON text `json`, which can only be whitespace.
+  void AppendJsonOnOneLine(std::string_view json);
   // Appends one RFC 4180 cell, which passes through EscapeFormulas.
   void AppendCsvCell(std::string_view cell);
   // For a terminal: control characters and bytes that are not UTF-8 become \xNN.
@@ -46,17 +58,20 @@ class TextWriter {
 
  private:
   void Reserve(std::size_t size_bytes) {
-    if (output_.size() - GetSize() < size_bytes) [[unlikely]]
+    if (static_cast<std::size_t>(end_ - cursor_) < size_bytes) [[unlikely]]
       Grow(size_bytes);
   }
   void Grow(std::size_t size_bytes);
   // Appends `text` in quotes, with `escape` before each quote and each `escape`.
   void AppendQuoted(std::string_view text, char escape);
+  [[gnu::noinline]] void AppendSpecialCsvCell(std::string_view cell, bool needs_quotes,
+                                              bool may_have_formula);
   void AppendJsonStringWithControls(std::string_view text);
 
   std::string& output_;
   const std::size_t start_size_;
   char* cursor_;
+  char* end_;
 };
 
 }  // namespace rpstore

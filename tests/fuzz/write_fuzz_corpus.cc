@@ -103,6 +103,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   rpstore::AddQueries(corpus);
   rpstore::AddWalBatch(corpus);
   corpus.emplace("change_cursor", "3/16");
+  corpus.emplace("column_splitter", R"({"a":"Oslo","b":-10.5,"c":[0,true],"time":"2027-01-08 06:00"}
+{"a":"Bonn","b":-20.7,"c":[1,true],"time":"2027-01-08 07:00"})");
   corpus.emplace("segment_parity", rpstore::storage::EncodeSegmentBytes(std::string(2000, 'x')));
   corpus.emplace("seed_list", "00000000000000ab@db1.example.com:7400, [::1]:7400/2");
   for (const char* time :

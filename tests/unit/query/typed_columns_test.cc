@@ -213,6 +213,11 @@ TEST(GroupCounterTest, RandomTableHasTheCountsOfItsCells) {
 TEST(GroupCounterTest, NumbersCompareAsNumbersUnlessTheColumnHasText) {
   EXPECT_THAT(FormatRows(*CountGroups(MakeMemberRecords({"", "10", "9", "1e1", "null"}), {"x"})),
               ElementsAre("9 1", "10 2", "- 2"));
+  const Names numbers = {"-1e999",           "-2",   "-1e-999", "0", "9007199254740992",
+                         "9007199254740993", "1e999"};
+  Names rows;
+  for (const std::string& number : numbers) rows.push_back(number + " 1");
+  EXPECT_EQ(FormatRows(*CountGroups(MakeMemberRecords(numbers), {"x"})), rows);
   EXPECT_THAT(FormatRows(*CountGroups(MakeMemberRecords({"10", "9", R"("9")", R"("")"}), {"x"})),
               ElementsAre(" 1", "10 1", "9 2"));
 }
@@ -250,6 +255,31 @@ TEST(GroupCounterTest, TooManyGroupsAreRefused) {
   }
   EXPECT_EQ(count, kMaxGroups + 1);
   EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+}
+
+// Each value differs from the cached one in one byte.
+TEST(ObjectLayoutCacheTest, HitHasTheMembersThatTheReaderFinds) {
+  const std::string original =
+      R"({"a": "Tromsø 1", "b":-10.05e+03,"c":[0,17,{"d 1":"x"}],"e":true,"f":"","g":7})";
+  JsonMemberReader reader;
+  int hit_count = 0;
+  for (std::size_t position = 0; position < original.size() * 256; ++position) {
+    ObjectLayoutCache cache;
+    ASSERT_TRUE(cache.FindMembers(original).empty() && reader.ReadObject(original));
+    cache.AddLayout(original, reader.members(), std::vector<std::uint32_t>(6));
+    std::string value = original;
+    value[position / 256] = static_cast<char>(position);
+    const std::span<const ObjectLayoutCache::Member> members = cache.FindMembers(value);
+    if (members.empty()) continue;
+    ++hit_count;
+    ASSERT_TRUE(reader.ReadObject(value)) << value;
+    ASSERT_TRUE(std::ranges::equal(members, reader.members(), [&](auto& cached, auto& parsed) {
+      return value.substr(cached.name_offset, cached.name_size) == parsed.name &&
+             value.substr(cached.text_offset, cached.text_size) == parsed.value.text &&
+             cached.type == parsed.value.type;
+    })) << value;
+  }
+  EXPECT_GT(hit_count, 1000);
 }
 
 TEST(TableQueryTest, InvalidSelectionsAreRefused) {

@@ -33,12 +33,7 @@ std::pair<Names, std::string> FormatTable(Names columns, const std::vector<Recor
     encoder.AddBatch({{records[index]}});
   }
   std::string text;
-  EXPECT_TRUE(encoder
-                  .TakeOutputs([&](const std::string& rows) {
-                    text += rows;
-                    return Status::Ok();
-                  })
-                  .ok());
+  for (const std::string& rows : encoder.TakeOutputs()) text += rows;
   return {encoder.names(), text};
 }
 
@@ -138,7 +133,9 @@ TEST(TableOutputTest, TerminalColumnsAreAlignedByCharacters) {
       {"depot", "n"}, {{"a", R"({"depot":"Tromsø","n":1})"}, {"b", R"({"depot":"\t"})"}},
       [&](const Names&, const auto& table) { return FormatPrintableRows(table, kZone, aligner); });
   const std::string header = FormatPrintableHeader(names, aligner);
-  EXPECT_EQ(aligner.AlignRows(header + rows), "depot   n\nTromsø  1\n\\x09\n");
+  std::string text;
+  aligner.AppendAlignedRows(header + rows, text);
+  EXPECT_EQ(text, "depot   n\nTromsø  1\n\\x09\n");
 }
 
 // Every length, and every position of a special byte, takes another path through the vectors.

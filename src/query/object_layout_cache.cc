@@ -1,0 +1,126 @@
+#include "query/object_layout_cache.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "format/byte_coding.h"
+
+namespace rpstore::query {
+namespace {
+
+using Bytes = std::uint8_t __attribute__((vector_size(16)));
+using Words = std::uint64_t __attribute__((vector_size(16)));
+
+constexpr std::size_t kMaxValueBytes = 1024;
+constexpr int kHashBits = 9;
+constexpr int kMaxCredit = 512;
+constexpr int kSkippedLookups = 16384;
+// Only the bytes of a string have this minimum and a range.
+constexpr std::uint8_t kMinTextByte = ' ';
+
+Bytes LoadBytes(const void* source, std::size_t offset) {
+  return format::LoadInteger<Bytes>(static_cast<const char*>(source) + offset);
+}
+
+// Passes offsets to `visit` whose vectors cover `size` bytes, which must be at least one vector.
+template <typename Visitor>
+[[gnu::always_inline]] inline void VisitOffsets(std::size_t size, Visitor visit) {
+  const std::size_t last_offset = size - sizeof(Bytes);
+  for (std::size_t offset = 0; offset < last_offset; offset += sizeof(Bytes)) visit(offset);
+  visit(last_offset);
+}
+
+// Hashes the size, and the positions of quotes and of bytes above ASCII.
+std::size_t HashLayout(std::string_view value) {
+  Bytes sums{};
+  VisitOffsets(value.size(), [&](std::size_t offset) {
+    const Bytes bytes = LoadBytes(value.data(), offset);
+    sums += sums + sums + std::bit_cast<Bytes>((bytes == '"') | (bytes >= 0x80));
+  });
+  constexpr std::uint64_t kMultiplier = 0x9e37'79b9'7f4a'7c15;
+  const auto words = std::bit_cast<Words>(sums);
+  return (std::rotl((words[0] + value.size()) * kMultiplier, 32) + words[1]) * kMultiplier >>
+         (64 - kHashBits);
+}
+
+bool IsInRanges(std::string_view value, const std::uint8_t* mins, const std::uint8_t* ranges) {
+  Bytes mismatches{};
+  VisitOffsets(value.size(), [&](std::size_t offset) {
+    const Bytes bytes = LoadBytes(value.data(), offset);
+    const Bytes min = LoadBytes(mins, offset);
+    mismatches |=
+        std::bit_cast<Bytes>((bytes - min > LoadBytes(ranges, offset)) |
+                             (((bytes == '"') | (bytes == '\\')) & (min == kMinTextByte)));
+  });
+  const auto words = std::bit_cast<Words>(mismatches);
+  return (words[0] | words[1]) == 0;
+}
+
+// Widens the ranges of the JSON value `source`, which has no escapes.
+void WidenRanges(std::string_view source, std::uint8_t* mins, std::uint8_t* ranges) {
+  bool is_in_string = false;
+  for (std::size_t index = 0; index < source.size(); ++index) {
+    const char byte = source[index];
+    if (byte == '"') {
+      is_in_string = !is_in_string;
+    } else if (is_in_string && absl::ascii_isascii(byte)) {
+      mins[index] = kMinTextByte;
+      ranges[index] = 0x7f - kMinTextByte;
+    } else if (absl::ascii_isdigit(byte)) {
+      // An integer of several digits cannot start with a zero.
+      const char previous = index == 0 ? ' ' : source[index - 1];
+      const bool may_be_zero = byte == '0' || previous == '.' || absl::ascii_isdigit(previous) ||
+                               index + 1 == source.size() ||
+                               !absl::ascii_isdigit(source[index + 1]);
+      mins[index] = may_be_zero ? '0' : '1';
+      ranges[index] = '9' - mins[index];
+    }
+  }
+}
+
+}  // namespace
+
+std::span<const ObjectLayoutCache::Member> ObjectLayoutCache::FindMembers(std::string_view value) {
+  missed_layout_ = nullptr;
+  if (credit_ < 0) {
+    if (++credit_ == 0) credit_ = kInitialCredit;
+    return {};
+  }
+  if (value.size() < sizeof(Bytes) || value.size() > kMaxValueBytes) return {};
+  if (layouts_.empty()) layouts_.resize(std::size_t{1} << kHashBits);
+  Layout& layout = layouts_[HashLayout(value)];
+  if (layout.mins.size() == value.size() &&
+      IsInRanges(value, layout.mins.data(), layout.ranges.data())) {
+    credit_ = std::min(credit_ + 1, kMaxCredit);
+    return layout.members;
+  }
+  // A miss costs about twice what a hit saves. Filling an empty entry is likelier to pay off.
+  credit_ -= layout.mins.empty() ? 1 : 2;
+  if (credit_ < 0) credit_ = -kSkippedLookups;
+  missed_layout_ = &layout;
+  return {};
+}
+
+void ObjectLayoutCache::AddLayout(std::string_view value, std::span<const JsonMember> members,
+                                  std::span<const std::uint32_t> tags) {
+  if (!AcceptsLayout() || members.empty() || value.find('\\') != std::string_view::npos) return;
+  Layout& layout = *missed_layout_;
+  layout.mins.assign(value.begin(), value.end());
+  layout.ranges.assign(value.size(), 0);
+  layout.members.clear();
+  const auto get_offset = [value](std::string_view part) {
+    return static_cast<std::uint16_t>(part.data() - value.data());
+  };
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    const auto& [name, member_value, source, value_offset] = members[index];
+    const std::size_t offset = get_offset(source) + value_offset;
+    WidenRanges(source.substr(value_offset), &layout.mins[offset], &layout.ranges[offset]);
+    layout.members.push_back(
+        {get_offset(name), static_cast<std::uint16_t>(name.size()), get_offset(member_value.text),
+         static_cast<std::uint16_t>(member_value.text.size()), member_value.type, tags[index]});
+  }
+}
+
+}  // namespace rpstore::query
