@@ -170,17 +170,21 @@ GroupCounter::GroupCounter(const TableQuery& query, ParallelFor parallel_for)
   names_.emplace_back("count");
 }
 
-Status GroupCounter::AddBatch(const ScanResult& batch) {
-  splitter_.SplitChunks(
-      splitter_.CutChunks(batch.records),
-      [this](std::size_t /*chunk_index*/, std::size_t worker_index, const CellTable& table) {
-        CountRows(table, counts_[worker_index]);
-      });
+Status GroupCounter::AddCountedRecords(std::span<const Record> records,
+                                       std::span<const std::uint64_t> weights) {
+  RP_CHECK(weights.empty() || weights.size() == records.size());
+  const std::vector<RecordChunk> chunks = splitter_.CutChunks(records);
+  splitter_.SplitChunks(chunks, [&](std::size_t index, std::size_t worker_index,
+                                    const CellTable& table) {
+    const std::size_t offset = chunks[index].records.data() - records.data();
+    CountRows(table, weights.empty() ? weights : weights.subspan(offset), counts_[worker_index]);
+  });
   for (const Counts& counts : counts_) RP_RETURN_IF_ERROR(counts.CheckLimits());
   return Status::Ok();
 }
 
-void GroupCounter::CountRows(const CellTable& table, Counts& counts) const {
+void GroupCounter::CountRows(const CellTable& table, std::span<const std::uint64_t> weights,
+                             Counts& counts) const {
   std::string buffer;
   for (std::size_t row = 0; row < table.row_count(); ++row) {
     std::size_t size = 0;
@@ -197,7 +201,7 @@ void GroupCounter::CountRows(const CellTable& table, Counts& counts) const {
       if (new_size > buffer.size()) buffer.resize(new_size);
       EncodeCell(cell.type(), cell.text(), &buffer[std::exchange(size, new_size)]);
     }
-    counts.AddGroup({buffer.data(), size}, 1);
+    counts.AddGroup({buffer.data(), size}, weights.empty() ? 1 : weights[row]);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -22,8 +23,10 @@ class GroupCounter {
   // Requires query.has_groups().
   GroupCounter(const TableQuery& query, ParallelFor parallel_for);
 
-  // Both return kInvalidArgument beyond the limits above.
-  Status AddBatch(const ScanResult& batch);
+  // These return kInvalidArgument beyond the limits above.
+  Status AddBatch(const ScanResult& batch) { return AddCountedRecords(batch.records, {}); }
+  // Each record counts as often as its element of `weights` says, or once if that is empty.
+  Status AddCountedRecords(std::span<const Record> records, std::span<const std::uint64_t> weights);
   // Returns the groups in ascending order, with null cells last. They point into the counter.
   Result<std::vector<CellTable>> Finish();
 
@@ -43,7 +46,8 @@ class GroupCounter {
     std::optional<IntervalGrid> intervals;
   };
 
-  void CountRows(const CellTable& table, Counts& counts) const;
+  void CountRows(const CellTable& table, std::span<const std::uint64_t> weights,
+                 Counts& counts) const;
 
   TableSplitter splitter_;
   std::vector<std::string> names_;

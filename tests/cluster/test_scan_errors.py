@@ -104,7 +104,12 @@ def test_http_reports_every_error_at_every_piece(node):
         body = fetch_json("/v1/records", {"prefix": prefix, **options})
         return [record["key"] for record in body["records"]]
 
-    check_every_fault([scan_keys], lambda key: fetch_json("/v1/record", {"key": key})["value"])
+    def group_keys(prefix, options):
+        body = fetch_json("/v1/records", {"prefix": prefix, "group_by": "key", **options})
+        return sorted((key for key, _ in body["rows"]), reverse="reverse" in options)
+
+    check_every_fault([scan_keys, group_keys],
+                      lambda key: fetch_json("/v1/record", {"key": key})["value"])
 
 
 def test_python_reports_every_error_at_every_piece(node, rpstore):
@@ -121,6 +126,9 @@ def test_python_reports_every_error_at_every_piece(node, rpstore):
         return lambda prefix, options: call_client(
             lambda: [key.decode() for key, _ in scan(prefix=prefix, **options)])
 
+    def query_records(**options):
+        return [(row["key"].encode(), row["value"]) for row in client.query(**options).to_pylist()]
+
     with client:
-        check_every_fault([wrap_scan(client.scan), wrap_scan(client.scan_stream)],
+        check_every_fault(list(map(wrap_scan, [client.scan, client.scan_stream, query_records])),
                           lambda key: call_client(lambda: client.get(key).decode()))

@@ -245,6 +245,17 @@ TEST(GroupCounterTest, IntervalsFollowTheClockOfTheZone) {
               ElementsAre("29T00:00 1", "04T00:00 1"));
 }
 
+TEST(GroupCounterTest, RecordCountsAsOftenAsItsWeight) {
+  std::vector<Record> records(5000, {"", R"({"x":1})"});
+  std::vector<std::uint64_t> weights(records.size(), 2);
+  records.back().value = R"({"x":2})";
+  weights.back() = 7;
+  GroupCounter counter(TableQuery::Create({}, {"x"}, {}, {}).value(), RunJobsOnThreads);
+  ASSERT_TRUE(counter.AddCountedRecords(records, weights).ok());
+  EXPECT_THAT(FormatRows(ConvertGroupsToTypedColumns(counter.names(), counter.Finish().value())),
+              ElementsAre("1 9998", "2 7"));
+}
+
 TEST(GroupCounterTest, TooManyGroupsAreRefused) {
   GroupCounter counter(TableQuery::Create({}, {"key"}, {}, {}).value(), RunJobsInOrder);
   Status status;
