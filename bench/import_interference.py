@@ -51,7 +51,7 @@ def measure_interference(options: argparse.Namespace, directory: Path) -> None:
         start_time, import_count = time.monotonic(), 0
         while run.process.is_running():
             if is_sorted:
-                cluster.run_command("erase-range", "--from", "import0/", "--to", "import00", "--yes")
+                cluster.run_command("erase-range", "--prefix", "import0/", "--yes")
             cluster.start_command("import", input_path, "--route-column", "route", "--time-column",
                                   "time", "--id-column", "id", "--time-format", "unix",
                                   *["--overwrite"] * (import_count > 0)).wait_for_success()

@@ -17,9 +17,9 @@ class RpstoreClient final : public StoreClient {
                    std::function<void(std::vector<Status>)> done) override {
     client_->WriteAsync(std::move(records), std::move(done));
   }
-  void InsertGeneratedBatch(std::function<std::vector<Mutation>()> generate,
+  void InsertGeneratedBatch(const std::function<std::vector<Mutation>()>& generate,
                             std::function<void(std::vector<Status>)> done) override {
-    GeneratedWrites::WriteAsync(*client_, std::move(generate), std::move(done));
+    GeneratedWrites::WriteAsync(*client_, generate, std::move(done));
   }
   void Scan(ScanOptions range, std::function<void(Result<ScanResult>)> done) override {
     client_->ScanAsync(std::move(range), std::move(done));

@@ -19,7 +19,7 @@ class StoreClient {
   virtual void InsertBatch(std::vector<Mutation> records,
                            std::function<void(std::vector<Status>)> done) = 0;
   // `generate` runs once, on any thread, before `done`.
-  virtual void InsertGeneratedBatch(std::function<std::vector<Mutation>()> generate,
+  virtual void InsertGeneratedBatch(const std::function<std::vector<Mutation>()>& generate,
                                     std::function<void(std::vector<Status>)> done) {
     InsertBatch(generate(), std::move(done));
   }
