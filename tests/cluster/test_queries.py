@@ -4,8 +4,10 @@ import asyncio
 import csv
 import io
 import json
+import re
 from collections import Counter
 from datetime import datetime, timedelta, timezone
+from pathlib import Path
 from urllib.parse import parse_qsl
 
 import pytest
@@ -191,3 +193,19 @@ def test_python_asyncio_runs_queries_concurrently(parcels, rpstore):
     records, (groups, *tables) = asyncio.run(run_queries())
     assert len(records) == len(MATCHES) and groups.to_pylist() == count_groups(MATCHES)
     assert all(table.to_pylist() == ROWS for table in tables)
+
+
+def test_recipes_of_the_manual_work(parcels, rpstore):
+    page = (Path(__file__).parents[2] / "docs/queries.md").read_text().partition("## Recipes")[2]
+    recipes = {"rpstore": rpstore}
+    exec("".join(re.findall(r"```python\n(.*?)```", page, re.DOTALL)), recipes)
+    with rpstore.Client(parcels.seeds) as client:
+        for index, route in enumerate(["T1", "T1-B", "T1", "T2"]):
+            recipes["store_scan"](client, route, START + timedelta(index), f"P{index % 2}", route)
+        for key in "T1", "T1/note", "T3/note":
+            client.put(key, "no time")
+        assert [value for _, value in recipes["find_parcel"](client, "P1")] == [b"T1-B", b"T2"]
+        latest = recipes["list_latest_scans"](client, "T", "U")
+        assert [rpstore.decode_key(key)[:2] for key, _ in latest] == [
+            ("T2", START + timedelta(3)), ("T1", START + timedelta(2)),
+            ("T1-B", START + timedelta(1))]
