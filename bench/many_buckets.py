@@ -14,7 +14,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import psutil  # type: ignore[import]
-from harness import Cluster, wait_until
+from harness import BenchRun, Cluster, wait_until
 from harness.network import LoopbackNetwork
 from harness.script import create_run_directory, make_parser
 
@@ -35,6 +35,13 @@ def print_cost(cluster: Cluster, name: str) -> Iterator[None]:
           flush=True)
 
 
+def save_dataset_state(cluster: Cluster, run: BenchRun) -> None:
+    """Makes later runs resume `run`, which has ended. Even a run of only scans may add records."""
+    for suffix in ("", ".records"):
+        if (path := Path(f"{run.report_path}{suffix}")).exists():
+            shutil.copy(path, cluster.directory / f"state.json{suffix}")
+
+
 def run_bench(cluster: Cluster, *options: object, updates_dataset: bool = True) -> None:
     """Continues the latest dataset, unless `options` preload a new one, and prints latencies."""
     state_path = cluster.directory / "state.json"
@@ -42,9 +49,8 @@ def run_bench(cluster: Cluster, *options: object, updates_dataset: bool = True) 
     run = cluster.start_bench(*options, "--seeds", seeds,
                               *([] if "--preload" in options else ["--resume", state_path]))
     measurements = run.wait_for_report()["measurements"]
-    for suffix in ("", ".records") if updates_dataset else ():
-        if (path := Path(f"{run.report_path}{suffix}")).exists():
-            shutil.copy(path, f"{state_path}{suffix}")
+    if updates_dataset:
+        save_dataset_state(cluster, run)
     for name in ("scan_history", "scan_tail", "insert"):
         if latency := measurements["latencies"].get(name):
             quantiles = " / ".join("inf" if latency[key] is None else f"{latency[key]:.1f}"
@@ -113,6 +119,7 @@ def measure_client_memory(cluster: Cluster, options: argparse.Namespace) -> None
         time.sleep(11)
         resident_bytes.append(run.process.measure_resident_bytes())
         run.wait_for_report()
+        save_dataset_state(cluster, run)
     print(f"client memory: {(resident_bytes[1] - resident_bytes[0]) / 4 / 2**20:.1f} MiB each")
 
 
