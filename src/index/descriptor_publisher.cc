@@ -6,6 +6,8 @@ namespace rpstore {
 namespace {
 
 constexpr Duration kMinRefreshPeriod = std::chrono::seconds(30);
+// In case buckets appear without an event, as when the leader reopens its state.
+constexpr Duration kListingPeriod = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -38,7 +40,7 @@ void PublishToPage(IndexContext& context, const KeyRange& page,
 void DescriptorPublisher::PublishEvent(const BucketEvent& event) {
   if (!event.is_leader || event.buckets.empty()) return;
   if (event.kind != BucketEvent::Kind::kSplit && event.kind != BucketEvent::Kind::kMerged) {
-    groups_[event.group].listed_version = 0;
+    groups_[event.group].next_listing_time = {};
   }
   for (const KeyRange& page : context_.pages.ListPages(GetEnclosingRange(event.buckets))) {
     PublishToPage(context_, page, SelectOverlapping(event.buckets, page), /*relayed=*/false);
@@ -55,16 +57,18 @@ void DescriptorPublisher::RelayToOtherPages(std::span<const BucketDescriptor> de
   }
 }
 
-void DescriptorPublisher::RefreshPages() {
+void DescriptorPublisher::RefreshPages(std::span<const KeyRange> changed_ranges) {
   const TimePoint now = context_.runtime.Now();
   auto previous = std::exchange(groups_, {});
   for (BucketGroup* group : context_.buckets.groups()) {
     if (!group->replica().IsLeader()) continue;
     const GroupId id = group->replica().group();
     GroupPages& pages = groups_[id] = std::move(previous[id]);
-    if (pages.listed_version != context_.pages.version() ||
-        now - pages.listing_time >= kMinRefreshPeriod) {
-      UpdatePages(*group, pages);
+    if (now >= pages.next_listing_time) {
+      pages.next_listing_time = now + kListingPeriod;
+      UpdatePages(*group, KeyRange::All(), pages);
+    } else {
+      for (const KeyRange& range : changed_ranges) UpdatePages(*group, range, pages);
     }
     for (auto& [low, publication] : pages.publications) {
       if (now >= publication.refresh_time)
@@ -73,21 +77,19 @@ void DescriptorPublisher::RefreshPages() {
   }
 }
 
-void DescriptorPublisher::UpdatePages(BucketGroup& group, GroupPages& pages) {
-  auto previous = std::exchange(pages.publications, {});
-  pages.listed_version = context_.pages.version();
-  pages.listing_time = context_.runtime.Now();
-  for (KeyRange remaining = KeyRange::All(); !remaining.empty();) {
-    const std::vector<BucketDescriptor> first = group.ListBuckets(remaining, 1, false);
+void DescriptorPublisher::UpdatePages(BucketGroup& group, KeyRange range, GroupPages& pages) {
+  auto previous = ExtractPages(pages.publications, range);
+  while (!range.empty()) {
+    const std::vector<BucketDescriptor> first = group.ListBuckets(range, 1, false);
     if (first.empty()) break;
-    const KeyRange page = context_.pages.FindPage(first.front().range.Intersect(remaining));
+    const KeyRange page = context_.pages.FindPage(first.front().range.Intersect(range));
     Publication& publication = pages.publications[page.low] = std::move(previous[page.low]);
     // The holders of a page that has shrunk already have its entries.
     if (page.high > publication.page_high ||
         context_.pages.GetHolders(page) != publication.holders) {
       publication.refresh_time = {};
     }
-    publication.page_high = remaining.low = page.high;
+    publication.page_high = range.low = page.high;
   }
 }
 

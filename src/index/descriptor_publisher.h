@@ -28,8 +28,8 @@ class DescriptorPublisher {
   // merge.
   void RelayToOtherPages(std::span<const BucketDescriptor> descriptors,
                          const KeyRange& addressed_page);
-  // Publishes to the pages that changed or whose refresh is due.
-  void RefreshPages();
+  // Publishes to the pages that changed within `changed_ranges`, or whose refresh is due.
+  void RefreshPages(std::span<const KeyRange> changed_ranges);
 
  private:
   struct Publication {
@@ -41,11 +41,10 @@ class DescriptorPublisher {
   // The pages that the buckets of one led group overlap.
   struct GroupPages {
     std::map<std::string, Publication> publications;  // By the page's low bound.
-    std::uint64_t listed_version = 0;  // Of the PageDirectory. Zero after a change of ownership.
-    TimePoint listing_time;
+    TimePoint next_listing_time;  // Of all its pages. A change of ownership makes that due.
   };
 
-  void UpdatePages(BucketGroup& group, GroupPages& pages);
+  void UpdatePages(BucketGroup& group, KeyRange range, GroupPages& pages);
   void Publish(BucketGroup& group, const KeyRange& page, Publication& publication);
 
   IndexContext& context_;

@@ -201,10 +201,11 @@ void Locator::RunMaintenance() {
   recent_handoffs_.StartPeriod();
   section_cache_.EvictUnusedPages();
   if (!IsIndexEnabled()) return;
-  page_store_.StartPeriod();
+  const std::vector<KeyRange> changed_ranges = context_.pages.TakeChangedRanges();
+  page_store_.StartPeriod(changed_ranges);
   refill_limiter_.DropExpiredFailures(context_.runtime.Now());
   page_resizer_.ResizePages();
-  publisher_.RefreshPages();
+  publisher_.RefreshPages(changed_ranges);
   entry_count_.Set(static_cast<double>(page_store_.entries().size()));
 }
 

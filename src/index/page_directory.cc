@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <set>
+#include <utility>
 
 #include <absl/algorithm/container.h>
 
@@ -16,6 +17,27 @@ constexpr std::size_t kMaxHolderCount = 32;
 constexpr std::size_t kMinNodesPerHolder = 8;
 
 }  // namespace
+
+std::vector<KeyRange> ListChangedPages(std::span<const std::string> previous_bounds,
+                                       std::span<const std::string> bounds) {
+  std::vector<KeyRange> ranges;
+  std::string_view common_bound;
+  bool differs = false;
+  const auto pass_common_bound = [&](const std::string& bound) {
+    if (std::exchange(differs, false)) ranges.push_back({std::string(common_bound), bound});
+    common_bound = bound;
+  };
+  while (!previous_bounds.empty() && !bounds.empty()) {
+    const int order = previous_bounds.front().compare(bounds.front());
+    differs |= order != 0;
+    if (order == 0) pass_common_bound(bounds.front());
+    if (order <= 0) previous_bounds = previous_bounds.subspan(1);
+    if (order >= 0) bounds = bounds.subspan(1);
+  }
+  differs |= !previous_bounds.empty() || !bounds.empty();
+  pass_common_bound(GetEndKey());
+  return ranges;
+}
 
 KeyRange PageDirectory::FindPage(const KeyRange& range, bool reverse) const {
   const auto& bounds = membership_.page_bounds();
@@ -53,16 +75,27 @@ const std::vector<NodeId>& PageDirectory::GetHolders(const KeyRange& page) {
 }
 
 void PageDirectory::ClearCache() {
-  ++version_;
+  have_holders_changed_ = true;
   holders_.clear();
 }
 
 void PageDirectory::TrimCache() {
-  ++version_;
+  have_bounds_changed_ = true;
   if (cached_holder_count_ != GetHolderCount() ||
       holders_.size() > 2 * membership_.page_bounds().size()) {
     ClearCache();
   }
+}
+
+std::vector<KeyRange> PageDirectory::TakeChangedRanges() {
+  std::vector<KeyRange> ranges;
+  if (std::exchange(have_bounds_changed_, false)) {
+    std::vector<std::string> bounds(membership_.page_bounds().begin(),
+                                    membership_.page_bounds().end());
+    ranges = ListChangedPages(previous_bounds_, bounds);
+    previous_bounds_ = std::move(bounds);
+  }
+  return std::exchange(have_holders_changed_, false) ? std::vector{KeyRange::All()} : ranges;
 }
 
 bool PageDirectory::IsHeldLocally(const KeyRange& page) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <map>
 #include <span>
 #include <string>
@@ -9,6 +8,21 @@
 #include "membership/membership.h"
 
 namespace rpstore {
+
+// Returns the ranges between consecutive common bounds in which two ascending lists differ.
+std::vector<KeyRange> ListChangedPages(std::span<const std::string> previous_bounds,
+                                       std::span<const std::string> bounds);
+
+// Removes and returns the values whose key, the low bound of a page, lies in `range`.
+template <typename Value>
+std::map<std::string, Value> ExtractPages(std::map<std::string, Value>& pages,
+                                          const KeyRange& range) {
+  std::map<std::string, Value> extracted;
+  for (auto page = pages.lower_bound(range.low); page != pages.end() && page->first < range.high;) {
+    extracted.insert(extracted.end(), pages.extract(page++));
+  }
+  return extracted;
+}
 
 // Maps keys to index pages, and pages to the nodes that hold them. Both follow from gossip alone:
 // the bounds are gossiped, and the holders are chosen by rendezvous hashing over the live nodes.
@@ -37,14 +51,17 @@ class PageDirectory {
   void ClearCache();
   // Call after the page bounds change. The holders of the other pages usually stay the same.
   void TrimCache();
-  // Changes whenever the bounds or the holders of a page may have changed.
-  std::uint64_t version() const { return version_; }
+  // Returns the ranges in which a bound or a holder may have changed since the previous call. Each
+  // consists of whole pages, under both the previous and the current bounds.
+  std::vector<KeyRange> TakeChangedRanges();
 
  private:
   const Membership& membership_;
   std::map<std::string, std::vector<NodeId>> holders_;  // By the page's low bound.
   std::size_t cached_holder_count_ = 0;
-  std::uint64_t version_ = 1;
+  std::vector<std::string> previous_bounds_;  // At the last call of TakeChangedRanges.
+  bool have_bounds_changed_ = true;
+  bool have_holders_changed_ = true;
 };
 
 }  // namespace rpstore

@@ -54,32 +54,26 @@ void PageStore::HandleFetch(const Incoming& incoming) const {
   context_.transport.Reply(incoming.reply_token, reply, {});
 }
 
-void PageStore::StartPeriod() {
+void PageStore::StartPeriod(std::span<const KeyRange> changed_ranges) {
+  for (const KeyRange& range : changed_ranges) RebuildHeldPages(range);
   for (const KeyRange& range : retained_ranges_.back().ListCovered(KeyRange::All())) {
     for (const KeyRange& page : context_.pages.ListPages(range)) {
       if (!context_.pages.IsHeldLocally(page)) continue;
-      HeldPage& held = held_pages_[page.low];
-      // The page may have been split, and its upper part is then no longer held.
-      if (page.high < held.range.high) retained_ranges_.back().Add({page.high, held.range.high});
-      held = DescribePage(page);
+      held_pages_.try_emplace(page.low, DescribePage(page)).first->second.size.reset();
     }
-  }
-  if (std::exchange(listed_version_, context_.pages.version()) != context_.pages.version()) {
-    RebuildHeldPages();
   }
   if (retained_ranges_.size() > kRetentionPeriodCount) DropExpiredEntries();
   retained_ranges_.emplace_back();
 }
 
-void PageStore::RebuildHeldPages() {
-  HeldPages previous = std::exchange(held_pages_, {});
-  KeyRange remaining = KeyRange::All();
-  while (const auto* first = entries_.FindFirst(remaining.low, remaining.high, false)) {
-    const KeyRange page = context_.pages.FindPage(first->range.Intersect(remaining));
-    remaining.low = page.high;
+void PageStore::RebuildHeldPages(KeyRange range) {
+  HeldPages previous = ExtractPages(held_pages_, range);
+  while (const auto* first =
+             range.empty() ? nullptr : entries_.FindFirst(range.low, range.high, false)) {
+    const KeyRange page = context_.pages.FindPage(first->range.Intersect(range));
+    range.low = page.high;
     if (!context_.pages.IsHeldLocally(page)) continue;
-    HeldPage& held =
-        held_pages_.emplace_hint(held_pages_.end(), page.low, DescribePage(page))->second;
+    HeldPage& held = held_pages_[page.low] = DescribePage(page);
     const auto earlier = previous.find(page.low);
     if (earlier == previous.end() || earlier->second.range != page) continue;
     held.size = earlier->second.size;

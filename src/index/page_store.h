@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <deque>
 #include <map>
 #include <optional>
@@ -36,14 +35,14 @@ class PageStore {
   // Inserts the entries that `holder` has of `page`, and then runs `done`, also after a failure.
   // Concurrent calls for one page share a request.
   void FetchPage(const KeyRange& page, NodeId holder, Task done);
-  // Updates held_pages(), and drops the entries whose retention has ended. Unless a bound or a node
-  // has changed, it visits only the pages that have received entries.
-  void StartPeriod();
+  // Updates held_pages(), and drops the entries whose retention has ended. It visits only the pages
+  // that have received entries, and those of PageDirectory::TakeChangedRanges.
+  void StartPeriod(std::span<const KeyRange> changed_ranges);
   // The pages that this node held and had entries of at the start of the period, by low bound.
   HeldPages& held_pages() { return held_pages_; }
 
  private:
-  void RebuildHeldPages();
+  void RebuildHeldPages(KeyRange range);
   HeldPage DescribePage(const KeyRange& page) const;
   void DropExpiredEntries();
   void HandleFetch(const Incoming& incoming) const;
@@ -51,7 +50,6 @@ class PageStore {
   IndexContext& context_;
   Image entries_;
   HeldPages held_pages_;
-  std::uint64_t listed_version_ = 0;  // Of the PageDirectory.
   // For each period, oldest first, the ranges that were received or ceased to be held.
   std::deque<CoverageSet> retained_ranges_{1};
   std::map<std::string, std::vector<Task>> fetch_waiters_;  // By the page's low bound.

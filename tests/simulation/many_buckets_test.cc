@@ -93,5 +93,15 @@ TEST_F(ManyBucketsTest, PageBoundsSurviveARestartOfAllNodes) {
   EXPECT_GT(get_bounds().size(), bounds.size() - 64);
 }
 
+TEST(ListChangedPagesTest, RangesExtendToTheNearestCommonBounds) {
+  const std::vector<std::string> previous = {"", "b", "d", "f", "h"};
+  const std::vector<std::string> current = {"", "b", "c", "e", "f", "h", "k"};
+  EXPECT_EQ(ListChangedPages(previous, current),
+            (std::vector<KeyRange>{{"b", "f"}, {"h", GetEndKey()}}));
+  EXPECT_EQ(ListChangedPages(current, previous), ListChangedPages(previous, current));
+  EXPECT_TRUE(ListChangedPages(current, current).empty());
+  EXPECT_EQ(ListChangedPages({}, current), std::vector{KeyRange::All()});
+}
+
 }  // namespace
 }  // namespace rpstore
