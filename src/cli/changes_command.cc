@@ -54,7 +54,9 @@ class ChangePrinter {
   }
 
   Status SaveCursorIfDue() {
-    return has_unsaved_output_ && Clock::now() >= next_save_time_ ? SaveCursor() : Status::Ok();
+    const bool is_due = has_unsaved_output_ && Clock::now() >= next_save_time_;
+    // Without a file, the next run would take the copy for empty, and report no erasure.
+    return is_due || saved_cursor_.empty() ? SaveCursor() : Status::Ok();
   }
 
   Status SaveCursor() {
