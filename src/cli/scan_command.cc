@@ -125,7 +125,8 @@ Status RunScan(Client& client, const ScanArguments& arguments) {
       ScanPrinter::Create(arguments.format, resolved->table, ClientWorkers::GetParallelFor(client));
   Status output_status;
   Clock::duration output_duration{};
-  const ScanEnd end = client.ScanStream(resolved->options, [&](ScanResult batch) {
+  CountingScan scan{resolved->options, printer->GetValueCounter()};
+  const ScanEnd end = ClientWorkers::CountValues(client, std::move(scan), [&](ScanResult batch) {
     const Clock::time_point output_start_time = Clock::now();
     if (!query.counts_only) output_status = printer->AddBatch(std::move(batch));
     if (printer->HasPrinted()) output_duration += Clock::now() - output_start_time;

@@ -268,6 +268,9 @@ class GroupPrinter final : public ScanPrinter {
   }
 
   bool HasPrinted() const override { return false; }
+  std::shared_ptr<query::ValueCounter> GetValueCounter() const override {
+    return counter_.value_counter();
+  }
 
  private:
   TableFormatter formatter_;

@@ -7,6 +7,7 @@
 
 #include "base/parallel_for.h"
 #include "query/table_query.h"
+#include "query/value_counter.h"
 #include "rpstore/types.h"
 
 namespace rpstore {
@@ -27,6 +28,8 @@ class ScanPrinter {
   // Ends the output of a complete result.
   virtual Status Finish() = 0;
   virtual bool HasPrinted() const = 0;
+  // Returns what the scan may pass records to instead of AddBatch, or null.
+  virtual std::shared_ptr<query::ValueCounter> GetValueCounter() const { return nullptr; }
 };
 
 }  // namespace rpstore

@@ -438,6 +438,12 @@ void ClientMemoryControl::LimitBlockedWrites(Client& client, std::size_t max_byt
 
 Runtime& ClientWorkers::GetRuntime(Client& client) { return client.implementation_->loop(); }
 
+ScanEnd ClientWorkers::CountValues(Client& client, CountingScan scan,
+                                   const std::function<bool(ScanResult)>& consume) {
+  return client.implementation_->AwaitStream<ScanEnd>(&ClientCore::CountValues, std::move(scan),
+                                                      consume);
+}
+
 void ClientWorkers::StartOperation(Client& client, Callback<ClientCore&, Task> start) {
   client.implementation_->Submit(
       std::function<void(Status)>(),

@@ -71,6 +71,13 @@ class RoutingClientCore final : public ClientCore {
                             std::move(consume), std::move(done));
   }
 
+  void CountValues(CountingScan scan, BatchConsumer consume, Callback<ScanEnd> done,
+                   CallTime call_time) override {
+    ++context_.stats.operations;
+    client::StartCountingScan(context_, std::move(scan), GetStartTime(call_time),
+                              std::move(consume), std::move(done));
+  }
+
   void ReadChanges(ChangeOptions options, ChangeConsumer consume, Callback<ChangeEnd> done,
                    CallTime call_time) override {
     ++context_.stats.operations;

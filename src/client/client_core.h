@@ -11,6 +11,16 @@
 #include "runtime/runtime.h"
 
 namespace rpstore {
+namespace query {
+class ValueCounter;
+}
+
+// A stream whose records may go to `counter` instead of its consumer. It cannot be resumed, unless
+// `counter` is null.
+struct CountingScan {
+  ScanOptions options;
+  std::shared_ptr<query::ValueCounter> counter;
+};
 
 // The client's logic, confined to one event loop. Client wraps it for threads; the simulator uses
 // it directly. Semantics are those of Client. Callbacks never run inline, and destruction drops
@@ -39,6 +49,8 @@ class ClientCore {
                     CallTime call_time = {}) = 0;
   virtual void ScanStream(ScanOptions options, BatchConsumer consume, Callback<ScanEnd> done,
                           CallTime call_time = {}) = 0;
+  virtual void CountValues(CountingScan scan, BatchConsumer consume, Callback<ScanEnd> done,
+                           CallTime call_time = {}) = 0;
   virtual void ReadChanges(ChangeOptions options, ChangeConsumer consume, Callback<ChangeEnd> done,
                            CallTime call_time = {}) = 0;
   virtual void Locate(std::string key, Callback<Result<Location>> done,

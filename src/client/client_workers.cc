@@ -46,8 +46,8 @@ void ClientWorkers::ScanStreamAsync(Client& client, ScanOptions options,
   StartOperation(client, [&runtime = GetRuntime(client), options = std::move(options),
                           stream = std::make_shared<StreamCallbacks>(std::move(callbacks))](
                              ClientCore& core, Task end_operation) mutable {
-    core.ScanStream(
-        std::move(options),
+    core.CountValues(
+        {std::move(options), stream->counter},
         [&runtime, stream](ScanResult batch, Callback<bool> resume) {
           RunOnWorker(
               runtime, WorkClass::kForeground,

@@ -4,12 +4,10 @@
 
 #include "base/callback.h"
 #include "base/parallel_for.h"
+#include "client/client_core.h"
 #include "rpstore/client.h"
 
 namespace rpstore {
-
-class ClientCore;
-class Runtime;
 
 // Lends the decode threads of a client to the code that processes its records. Not a public
 // interface. Thread-safe.
@@ -19,9 +17,12 @@ class ClientWorkers {
     // These two run on a decode thread, one at a time. The scan waits for `consume`.
     std::function<bool(ScanResult)> consume;
     std::function<void(ScanEnd)> finish;
-    std::function<void()> done;  // Runs last, on the I/O thread. Optional.
+    std::function<void()> done;                    // Runs last, on the I/O thread. Optional.
+    std::shared_ptr<query::ValueCounter> counter;  // Optional, as in CountingScan.
   };
 
+  static ScanEnd CountValues(Client& client, CountingScan scan,
+                             const std::function<bool(ScanResult)>& consume);
   // Client::ScanStreamAsync for a consumer that is too slow for the I/O thread.
   static void ScanStreamAsync(Client& client, ScanOptions options, StreamCallbacks callbacks);
   // The result shares its jobs between the calling thread and the decode threads. It is valid while

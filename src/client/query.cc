@@ -22,6 +22,9 @@ class QueryRun {
 
   // For invalid options, it is an empty range, so that they take the path of every other result.
   const ScanOptions& scan_options() const { return scan_options_; }
+  std::shared_ptr<query::ValueCounter> value_counter() const {
+    return groups_ ? groups_->value_counter() : nullptr;
+  }
 
   // Returns whether the scan should continue.
   bool AddBatch(ScanResult batch) {
@@ -88,8 +91,9 @@ class QueryRun {
 
 Result<QueryResult> Client::Query(QueryOptions options) {
   QueryRun run(*this, std::move(options), /*is_stream=*/false);
-  return run.Finish(ScanStream(run.scan_options(),
-                               [&](ScanResult batch) { return run.AddBatch(std::move(batch)); }));
+  return run.Finish(
+      ClientWorkers::CountValues(*this, {run.scan_options(), run.value_counter()},
+                                 [&](ScanResult batch) { return run.AddBatch(std::move(batch)); }));
 }
 
 ScanEnd Client::QueryStream(QueryOptions options, const std::function<bool(QueryResult)>& consume) {
@@ -109,7 +113,8 @@ void Client::QueryAsync(QueryOptions options, std::function<void(Result<QueryRes
        .done =
            [result, done = std::move(done)] {
              if (done) done(std::move(*result));
-           }});
+           },
+       .counter = run->value_counter()});
 }
 
 void Client::QueryStreamAsync(QueryOptions options, std::function<bool(QueryResult)> consume,

@@ -17,10 +17,6 @@ constexpr std::size_t kMaxStorageBytes = std::size_t{64} << 10;
 constexpr std::size_t kParsedBlocksPerIrregularBlock = 7;
 constexpr std::uint64_t kCostPerPredicate = 30;
 
-std::span<FieldList> ListValueShapes(format::ColumnView& view) {
-  return view.shapes().subspan(format::kTombstoneShape + 1);
-}
-
 const MemberTemplate* FindLastMember(std::span<const MemberTemplate> members,
                                      std::string_view name) {
   const auto member =
@@ -65,7 +61,7 @@ Status BlockEvaluator::SelectRecords(const BlockHeader& header, DecodedEntries& 
   if (!OpenBlock(header)) return reader_.status();
   storage_ = &output;
   if (reader_.has_columns()) {
-    for (FieldList& shape : ListValueShapes(reader_.view())) {
+    for (FieldList& shape : reader_.view().value_shapes()) {
       if (!shape.rows.empty()) SelectFromShape(shape);
     }
   } else {
@@ -226,7 +222,7 @@ Slice BlockEvaluator::ProjectColumns() {
   for (FieldView& field : view.keys().fields)
     raw_bytes += CopySegment({field.prefix, &field}, header.entry_count, writer);
   writer.CopyShapes(view.encoded_shapes());
-  for (FieldList& shape : ListValueShapes(view)) {
+  for (FieldList& shape : view.value_shapes()) {
     if (shape.rows.empty()) continue;
     if (!FindShapeProjection(shape)) {
       raw_bytes += EncodeShape(shape, writer);

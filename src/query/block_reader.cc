@@ -30,7 +30,7 @@ bool BlockReader::Open(const BlockHeader& header, bool uses_columns) {
     DecodeEntries(Decoded::kEntries);
   } else if (view_.Open(header)) {
     GrowBuffer(key_buffer_, view_.keys().max_row_bytes);
-    for (const FieldList& shape : view_.shapes()) {
+    for (const FieldList& shape : view_.value_shapes()) {
       if (!shape.rows.empty()) GrowBuffer(value_buffer_, shape.max_row_bytes);
     }
   } else {

@@ -14,6 +14,7 @@
 #include "base/units.h"
 #include "format/byte_coding.h"
 #include "query/decimal_number.h"
+#include "query/naming.h"
 
 namespace rpstore::query {
 namespace {
@@ -167,6 +168,10 @@ GroupCounter::GroupCounter(const TableQuery& query, ParallelFor parallel_for)
     interval_column_ = absl::c_find(names_, "time") - names_.begin();
     for (Counts& counts : counts_) counts.intervals.emplace(*query.interval(), query.zone());
   }
+  const auto is_member = [](const std::string& name) {
+    return ResolveColumnName(name).kind == ColumnSource::Kind::kMember;
+  };
+  if (absl::c_all_of(names_, is_member)) value_counter_ = std::make_shared<ValueCounter>();
   names_.emplace_back("count");
 }
 
@@ -206,6 +211,11 @@ void GroupCounter::CountRows(const CellTable& table, std::span<const std::uint64
 }
 
 Result<std::vector<CellTable>> GroupCounter::Finish() {
+  if (value_counter_ != nullptr) {
+    const Result<ValueCounter::Totals> totals = value_counter_->TakeTotals();
+    Status status = totals ? AddCountedRecords(totals->records, totals->counts) : totals.error();
+    if (!status.ok()) return MakeError(std::move(status));
+  }
   Counts& total = counts_.front();
   for (Counts& counts : std::span(counts_).subspan(1)) {
     for (const auto& [cells, count] : std::exchange(counts, {}).by_encoded_cells)

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "query/table_splitter.h"
+#include "query/value_counter.h"
 
 namespace rpstore::query {
 
@@ -30,6 +31,8 @@ class GroupCounter {
   // Returns the groups in ascending order, with null cells last. They point into the counter.
   Result<std::vector<CellTable>> Finish();
 
+  // A scan may pass records to this instead of AddBatch. Null if the groups depend on the keys.
+  const std::shared_ptr<ValueCounter>& value_counter() const { return value_counter_; }
   // The columns of the query, and "count".
   const std::vector<std::string>& names() const { return names_; }
   // Includes the memory that Finish will need.
@@ -50,6 +53,7 @@ class GroupCounter {
                  Counts& counts) const;
 
   TableSplitter splitter_;
+  std::shared_ptr<ValueCounter> value_counter_;
   std::vector<std::string> names_;
   std::optional<std::size_t> interval_column_;
   std::array<Counts, kMaxParallelWorkers> counts_;

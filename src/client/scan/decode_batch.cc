@@ -17,7 +17,7 @@ bool DecodeBatch::RunNextJob() {
   const std::size_t index = next_job_index_++;
   if (index >= jobs_.size()) return false;
   for (Item& item : jobs_[index].items)
-    item.result = DecodePiece(*item.piece, item.region, query_.get());
+    item.result = DecodePiece(*item.piece, item.region, processing_);
   jobs_[index].is_finished = true;
   return true;
 }

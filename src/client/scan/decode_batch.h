@@ -20,9 +20,7 @@ class DecodeBatch {
     Result<DecodedEntries> result;
   };
 
-  // `query` may be null.
-  explicit DecodeBatch(std::shared_ptr<const query::RecordQuery> query)
-      : query_(std::move(query)) {}
+  explicit DecodeBatch(PieceProcessing processing) : processing_(std::move(processing)) {}
 
   // Requires that no job has been claimed.
   void AddSegment(const ScanSegment& segment);
@@ -41,7 +39,7 @@ class DecodeBatch {
     std::atomic<bool> is_finished = false;
   };
 
-  const std::shared_ptr<const query::RecordQuery> query_;
+  const PieceProcessing processing_;
   std::deque<Job> jobs_;
   std::size_t raw_bytes_ = 0;
   std::atomic<std::size_t> next_job_index_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -15,6 +16,8 @@ namespace rpstore::client {
 // covered up to its key.
 class ScanMerger {
  public:
+  using KeyFilter = std::function<bool(std::string_view)>;
+
   // `route_filter` is optional, and must outlive the merger.
   ScanMerger(ScanOrder order, std::optional<std::uint64_t> limit, bool requires_time,
              const RouteFilter* route_filter)
@@ -33,6 +36,8 @@ class ScanMerger {
   ScanResult TakeRecords();
   void Reset() { *this = ScanMerger(order_, limit_, requires_time_, route_filter_); }
 
+  // The test that AddSegment applies to each key, or empty. A copy may outlive the merger.
+  const KeyFilter& selects_key() const { return selects_key_; }
   // Counts the records that lie beyond the frontier.
   std::size_t CountHeldRecords() const;
   bool HasUnassembledRecords() const { return !released_.empty(); }
@@ -48,6 +53,7 @@ class ScanMerger {
     std::size_t released_count = 0;
   };
 
+  static KeyFilter MakeKeyFilter(bool requires_time, const RouteFilter* route_filter);
   // Removes the entries before `frontier` from the sources, and returns them in scan order.
   DecodedEntries MergeSources(const std::string* frontier);
 
@@ -55,6 +61,7 @@ class ScanMerger {
   std::uint64_t limit_;
   bool requires_time_;
   const RouteFilter* route_filter_;
+  KeyFilter selects_key_ = MakeKeyFilter(requires_time_, route_filter_);
   std::vector<Source> sources_;  // Those that reach beyond the frontier: at most one per slot.
   std::vector<DecodedEntries> released_;
   ScanResult result_;  // Precedes `released_`.

@@ -81,6 +81,13 @@ class ScanOperation final : public Operation {
         coverage_(MakeCoverage()),
         merger_(order_, options.limit, options.require_time, GetRouteFilter()) {}
 
+  // Only for a stream, which decodes no key twice. A limit needs the records in order.
+  void SetValueCounter(std::shared_ptr<query::ValueCounter> counter) {
+    if (has_limit_ || counter == nullptr) return;
+    processing_.counter = std::move(counter);
+    processing_.selects_key = merger_.selects_key();
+  }
+
  private:
   void Start() override {
     if (timeout_option_ && timeout_option_->count() <= 0) {
@@ -304,7 +311,7 @@ class ScanOperation final : public Operation {
   }
 
   void DecodeSegments(const ScanCoverage::SegmentList& received) {
-    const auto batch = std::make_shared<DecodeBatch>(*query_);
+    const auto batch = std::make_shared<DecodeBatch>(processing_);
     for (const ScanSegment* segment : received) {
       coverage_.MarkDecoding(*segment);
       batch->AddSegment(*segment);
@@ -407,6 +414,7 @@ class ScanOperation final : public Operation {
     ScanStats stats = stats_.GetStats(context_.runtime.Now(),
                                       local_phase_ != nullptr ? local_phase_ : &ScanPhases::retry);
     stats.records = merger_.released_count();
+    if (processing_.counter != nullptr) stats.records += processing_.counter->record_count();
     fetcher_.RecordSilentNodes(stats);
     return stats;
   }
@@ -481,6 +489,7 @@ class ScanOperation final : public Operation {
   // Invariant: it releases nothing while the consumer is busy, so a resumed scan starts at the
   // frontier.
   ScanMerger merger_;
+  PieceProcessing processing_{query_.value_or(nullptr)};
   ScanStatsCollector stats_{start_time_};
   ScanReplyHandler replies_{context_, coverage_, stats_, has_limit_, GetWindowState()};
   ScanFetcher fetcher_{context_,
@@ -535,6 +544,15 @@ void StartScanStream(Context& context, ScanOptions options, TimePoint start_time
       context, std::move(options), start_time, std::move(consume),
       [done = std::move(done)](ScanOutcome outcome) mutable { done(std::move(outcome.end)); },
       std::move(extension)));
+}
+
+void StartCountingScan(Context& context, CountingScan scan, TimePoint start_time,
+                       ClientCore::BatchConsumer consume, Callback<ScanEnd> done) {
+  auto operation = std::make_unique<ScanOperation>(
+      context, std::move(scan.options), start_time, std::move(consume),
+      [done = std::move(done)](ScanOutcome outcome) mutable { done(std::move(outcome.end)); });
+  operation->SetValueCounter(std::move(scan.counter));
+  context.StartOperation(std::move(operation));
 }
 
 }  // namespace client

@@ -17,5 +17,7 @@ void StartScan(Context& context, ScanOptions options, TimePoint start_time,
 void StartScanStream(Context& context, ScanOptions options, TimePoint start_time,
                      ClientCore::BatchConsumer consume, Callback<ScanEnd> done,
                      std::shared_ptr<ScanExtension> extension = nullptr);
+void StartCountingScan(Context& context, CountingScan scan, TimePoint start_time,
+                       ClientCore::BatchConsumer consume, Callback<ScanEnd> done);
 
 }  // namespace rpstore::client

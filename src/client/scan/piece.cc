@@ -80,6 +80,15 @@ void ReleaseSparseBuffers(DecodedEntries& decoded) {
   decoded = std::move(compact);
 }
 
+Result<DecodedEntries> ProcessRuns(const std::vector<BlockRun>& runs, const ScanPiece& piece,
+                                   const KeyRegion& region, const PieceProcessing& processing) {
+  if (processing.query != nullptr && !piece.is_evaluated)
+    return query::SelectFromRuns(runs, region.range, *processing.query);
+  if (processing.counter != nullptr && region.slots.Covers(piece.region.slots))
+    return processing.counter->CountRuns(runs, region.range, processing.selects_key);
+  return DecodeRuns(runs, region.range);
+}
+
 }  // namespace
 
 Result<std::vector<std::shared_ptr<const ScanPiece>>> ExtractPieces(const wire::ScanReply& reply,
@@ -123,7 +132,7 @@ std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece) {
 }
 
 Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRegion& region,
-                                   const query::RecordQuery* query) {
+                                   const PieceProcessing& processing) {
   std::vector<BlockRun> runs;
   runs.reserve(piece.runs.size());
   for (const BlockRun& run : piece.runs) {
@@ -131,9 +140,7 @@ Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRegion& regi
     if (!selected) return MakeError(selected.error());
     runs.push_back(std::move(*selected));
   }
-  Result<DecodedEntries> decoded = query == nullptr || piece.is_evaluated
-                                       ? DecodeRuns(runs, region.range)
-                                       : query::SelectFromRuns(runs, region.range, *query);
+  Result<DecodedEntries> decoded = ProcessRuns(runs, piece, region, processing);
   // Other pieces have covered the remaining slots.
   if (decoded && !region.slots.Covers(piece.region.slots)) {
     std::erase_if(decoded->entries,

@@ -6,9 +6,9 @@
 
 #include "base/key_region.h"
 #include "base/peer.h"
+#include "client/scan/piece_processing.h"
 #include "format/block.h"
 #include "protocol/client.pb.h"
-#include "query/record_query.h"
 
 namespace rpstore::client {
 
@@ -40,9 +40,8 @@ inline constexpr std::size_t kMinDecodeChunkBytes = std::size_t{128} << 10;
 // corrupt.
 std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece);
 
-// Returns the records of `piece` in `region`, decoding only the blocks that overlap it. Applies
-// `query`, which may be null, unless the node has.
+// Returns the records of `piece` in `region`, decoding only the blocks that overlap it.
 Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRegion& region,
-                                   const query::RecordQuery* query);
+                                   const PieceProcessing& processing);
 
 }  // namespace rpstore::client

@@ -82,7 +82,7 @@ bool ColumnView::Open(const BlockHeader& header) {
   ByteReader strings(sections->strings);
   keys_.rows = std::span(kAllRows).first(header.entry_count);
   if (!ReadFields(columns, strings, keys_) || !ReadShapes(columns)) return false;
-  for (FieldList& shape : std::span(shapes_).subspan(kTombstoneShape + 1)) {
+  for (FieldList& shape : value_shapes()) {
     if (!shape.rows.empty() && !ReadFields(columns, strings, shape)) return false;
   }
   return columns.IsConsumed() && strings.IsConsumed();

@@ -54,9 +54,8 @@ class ColumnView {
   bool Open(const BlockHeader& header);
 
   FieldList& keys() { return keys_; }
-  // By shape index. Only the shapes that have rows, except that of the tombstones, have valid
-  // fields.
-  std::span<FieldList> shapes() { return shapes_; }
+  // All shapes but that of the tombstones. Only those with rows have valid fields.
+  std::span<FieldList> value_shapes() { return std::span(shapes_).subspan(kTombstoneShape + 1); }
   // The encoded shape indexes of all rows.
   std::string_view encoded_shapes() const { return encoded_shapes_; }
 

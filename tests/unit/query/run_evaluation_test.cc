@@ -7,6 +7,7 @@
 
 #include "format/block_builder.h"
 #include "query/block_evaluator.h"
+#include "query/value_counter.h"
 #include "support/query_comparison.h"
 #include "unit/query/random_records.h"
 
@@ -99,6 +100,35 @@ TEST(RunEvaluationTest, ColumnsAgreeWithParsing) {
   EXPECT_GT(match_count, row_count / 4);
   EXPECT_GT(irregular_row_count, row_count / 5);
   EXPECT_LT(irregular_row_count, row_count * 4 / 5);
+}
+
+TEST(RunEvaluationTest, CountingOnColumnsAgreesWithDecoding) {
+  std::uint64_t counted_record_count = 0;
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    RandomRecords random(seed);
+    const auto query = RecordQuery::Create({}, std::vector<std::string>{"a", "b"}).value();
+    const std::vector<BlockRun> runs =
+        EvaluateRuns(DrawRuns(random), KeyRange::All(), *query, {})->runs;
+    const KeyRange range = DrawRange(random);
+    ValueCounter::KeyFilter selects_key;
+    if (seed % 2 == 0) selects_key = [](std::string_view key) { return key.back() != '7'; };
+    const auto count_values = [&](const Result<DecodedEntries>& records) {
+      std::map<std::string, std::uint64_t> counts;
+      for (const auto& [key, value] : CopyRecords(records)) {
+        if (!selects_key || selects_key(key)) ++counts[value];
+      }
+      return counts;
+    };
+    ValueCounter counter;
+    std::map<std::string, std::uint64_t> counts =
+        count_values(counter.CountRuns(runs, range, selects_key));
+    const auto totals = counter.TakeTotals();
+    for (std::size_t index = 0; index < totals.value().records.size(); ++index)
+      counts[std::string(totals->records[index].value)] += totals->counts[index];
+    ASSERT_EQ(counts, count_values(DecodeRuns(runs, range))) << "seed " << seed;
+    counted_record_count += counter.record_count();
+  }
+  EXPECT_GT(counted_record_count, 10'000);
 }
 
 TEST(RunEvaluationTest, ReaderAgreesWithAnotherJsonParser) {
