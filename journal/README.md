@@ -45,6 +45,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [hash-slots](hash-slots.md): Spreading one range over several groups.
 - [deduplication](deduplication.md): At-most-once mutations across retries and handoffs.
 - [retention](retention.md): Expiry without tombstones, under wrong clocks and changed settings.
+- [change-windows](change-windows.md): Reading what has changed since a cursor, without a second log.
 
 ## Storage
 
