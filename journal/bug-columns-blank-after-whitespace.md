@@ -8,4 +8,4 @@
 
 **Fix:** Leading JSON whitespace is skipped.
 
-**Test:** `RecordColumnsTest.ObjectAfterWhitespaceHasColumnsToo`.
+**Test:** `TableOutputTest.ObjectAfterWhitespaceHasColumnsToo`.

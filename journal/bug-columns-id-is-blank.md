@@ -9,4 +9,4 @@
 **Fix.** For a key without parts, a selected column shows the field with its name. If no record has the part or the field, that is an error, as for any other name.
 The first fix lacked that error, so `id,value` still gave an empty column; a second independent model-run test found that.
 
-**Test.** `SelectedKeyPartOfAPlainKeyShowsTheMemberWithItsName`, `SelectedKeyPartThatNoRecordHasIsAnError`.
+**Test.** `SelectedKeyPartOfAPlainKeyShowsTheMemberWithItsName`, `test_key_part_that_no_record_has_is_an_error`.

@@ -6,6 +6,6 @@
 
 **Fix:** `next` has `continued=true`, which omits that check. A node of 0.6.0 refuses the parameter. Before, it answered without `next`, which looks like the last page.
 
-**Limit:** The first page must have each selected column.
+**Later:** HTTP dropped the check on every page, and returns such a column as nulls ([typed-columns](typed-columns.md)).
 
 **Test:** `test_later_page_may_lack_a_selected_column`.

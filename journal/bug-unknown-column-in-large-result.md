@@ -8,4 +8,4 @@
 
 **Fix:** The check runs again at the end of the stream.
 
-**Test:** `RecordColumnsTest.StreamedResultRefusesUnknownNamesAtItsEnd`.
+**Test:** `test_streamed_result_keeps_a_late_member_and_refuses_an_unknown_one`.

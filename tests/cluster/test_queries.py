@@ -6,6 +6,7 @@ import io
 import json
 import re
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from urllib.parse import parse_qsl
@@ -105,6 +106,30 @@ def test_column_that_the_matches_lack_is_only_reported(parcels):
     assert 'No matching record has the column "held"' in result.stderr
 
 
+def test_key_part_that_no_record_has_is_an_error(shared_cluster):
+    import_records(shared_cluster, [{"key": "plain/42", "value": '{"ID": "42", "name": "Ann"}'}])
+    result = shared_cluster.run_command("scan", "--prefix", "plain/", "--columns", "id,name",
+                                        check=False)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert 'the column "id"; the first records have key, ID, name, value' in result.stderr
+
+
+def test_streamed_result_keeps_a_late_member_and_refuses_an_unknown_one(cluster):
+    text = "x" * 10**6
+    import_records(cluster, [{"key": f"k{index:02}", "value": json.dumps({"text": text})}
+                             for index in range(79)] + [{"key": "k79", "value": '{"late": 1}'}])
+
+    def scan_columns(columns):
+        result = cluster.run_command("scan", "--format", "csv", "--columns", columns, check=False)
+        lines = result.stdout.splitlines()
+        assert len(lines) == 81
+        return result.returncode, lines[0], lines[-1]
+
+    assert scan_columns("all") == (0, "key,text,value", 'k79,,"{""late"": 1}"')
+    assert scan_columns("text,late") == (0, "text,late", ",1")
+    assert scan_columns("text,typo") == (2, "text,typo", ",")
+
+
 def test_export_of_all_columns_gives_back_the_imported_file(shared_cluster):
     text = ("route,time,id,zip,note\nF1,2027-01-08T07:00:00.000000+01:00,P1,0042,\"a,b\"\n"
             "F1,2027-01-08T07:00:00.250000+01:00,P2,1.50,\n")
@@ -124,6 +149,21 @@ def test_http_filters_selects_and_groups(parcels):
     assert request_scan(parcels, ["event=none"], group_by="depot")[1]["rows"] == []
     for parameters in {"cells": "json"}, {"interval": "1"}, {"where": ["a<1,2"]}:
         assert request_scan(parcels, **parameters)[0] == 400
+
+
+def test_http_refuses_groups_that_exceed_its_memory(start_cluster):
+    cluster = start_cluster(http=True, server_options=["--memory-limit", "256MiB"])
+    import_records(cluster, [{"key": f"{index:06}", "value": "1"} for index in range(300_000)])
+
+    def request_groups(end):
+        return send_request(cluster.nodes[0], "GET", "/v1/records", {"group_by": "key", "to": end})
+
+    status, body = request_groups("3")
+    assert status == 400 and "the memory that this node has" in body["message"]
+    # Together these exceed the budget, so some wait for it.
+    with ThreadPoolExecutor(6) as executor:
+        for status, body in executor.map(request_groups, ["1"] * 6):
+            assert (status, body["count"]) == (200, 100_000)
 
 
 def test_http_pages_keep_their_conditions(parcels):

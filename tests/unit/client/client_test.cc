@@ -15,6 +15,7 @@
 #include "format/block_builder.h"
 #include "protocol/transport.h"
 #include "routing/wire_conversion.h"
+#include "rpstore/query.h"
 #include "runtime/event_loop.h"
 #include "support/local_resources.h"
 
@@ -92,6 +93,59 @@ TEST_F(ThreadedClientTest, RangeErasureNeedsBothBounds) {
   EXPECT_EQ(client->EraseRange("", "z").code(), StatusCode::kInvalidArgument);
   EXPECT_EQ(client->EraseRange("a", "").code(), StatusCode::kInvalidArgument);
   EXPECT_EQ(client->EraseRange("a", std::nullopt).code(), StatusCode::kInvalidArgument);
+}
+
+// Appends the first column of `result`, whose cells are single letters.
+void AppendKeys(const QueryResult& result, std::string& keys) {
+  for (const ColumnBatch& batch : result.batches) {
+    for (std::size_t row = 0; row < batch.row_count; ++row) keys += batch.columns[0].GetBytes(row);
+  }
+}
+
+TEST_F(ThreadedClientTest, StoppedQueryStreamResumesWithItsConditions) {
+  const std::unique_ptr<Client> client = OpenClient();
+  QueryOptions options{.scan = {.to = "f", .where = {ParseCondition("key!=c").value()}},
+                       .columns = {"key"}};
+  std::string keys;
+  for (std::optional resume = options.scan; resume;) {
+    options.scan = *resume;
+    const ScanEnd end = client->QueryStream(options, [&](const QueryResult& part) {
+      AppendKeys(part, keys);
+      return false;
+    });
+    ASSERT_TRUE(end.status.ok());
+    resume = end.resume;
+  }
+  EXPECT_EQ(keys, "abde");
+  const ScanEnd end = client->QueryStream({.group_by = {"key"}}, [](auto) { return true; });
+  EXPECT_EQ(end.status.code(), StatusCode::kInvalidArgument);
+}
+
+TEST_F(ThreadedClientTest, DestructorWaitsForQueriesWithOneDecodeThread) {
+  std::string streamed_keys;
+  std::optional<ScanEnd> stream_end;
+  std::vector<Result<QueryResult>> results;
+  {
+    const std::unique_ptr<Client> client =
+        OpenClient(IoThread::Start({.decode_threads = 1}).value());
+    client->QueryStreamAsync(
+        {.scan = {.to = "e"}},
+        [&](const QueryResult& part) {
+          AppendKeys(part, streamed_keys);
+          return true;
+        },
+        [&](ScanEnd end) { stream_end = std::move(end); });
+    for (const char* zone : {"UTC", "Nowhere"}) {
+      client->QueryAsync({.group_by = {"value"}, .time_zone = zone},
+                         [&](Result<QueryResult> result) { results.push_back(std::move(result)); });
+    }
+  }
+  EXPECT_EQ(streamed_keys, "abcd");
+  EXPECT_TRUE(stream_end && stream_end->status.ok());
+  ASSERT_EQ(results.size(), 2);
+  if (results[0]) std::swap(results[0], results[1]);
+  EXPECT_EQ(results[0].error().code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(results[1].value().batches.at(0).columns.at(1).GetInt64(0), 26);
 }
 
 TEST_F(ThreadedClientTest, ThreadsShareAClient) {
