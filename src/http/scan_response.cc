@@ -37,12 +37,7 @@ ScanResponseBuilder::ScanResponseBuilder(ScanParameters parameters, MemoryReserv
       *table,
       query::TableEncoder<Rows>::Options{
           .encode = [this](const auto& /*names*/, const auto& cells) { return FormatRows(cells); },
-          .may_keep_output =
-              [this](const Rows& rows) {
-                withheld_row_bytes_ += rows.GetCapacity();
-                return memory_.TryGrowTo(required_bytes_ + withheld_input_bytes_ +
-                                         withheld_row_bytes_);
-              }});
+          .may_keep_output = [this](const Rows& rows) { return ReserveWithheldRows(rows); }});
   if (encoder_->has_fixed_columns()) AppendTableHeader(encoder_->names());
 }
 
@@ -135,6 +130,14 @@ ScanResponseBuilder::Rows ScanResponseBuilder::FormatRows(const query::CellTable
   if (rows.text.rows.capacity() > rows.text.rows.size() * 5 / 4) rows.text.rows.shrink_to_fit();
   rows.text.binary_cells.shrink_to_fit();
   return rows;
+}
+
+bool ScanResponseBuilder::ReserveWithheldRows(const Rows& rows) {
+  withheld_row_bytes_ += rows.GetCapacity();
+  const std::size_t size_bytes = required_bytes_ + withheld_input_bytes_ +
+                                 withheld_record_count_ * sizeof(Record) + withheld_row_bytes_;
+  // The allocator reuses the memory of dropped rows late, so they must be well below the budget.
+  return size_bytes <= memory_.GetMaxBytes() / 2 && memory_.TryGrowTo(size_bytes);
 }
 
 Status ScanResponseBuilder::AppendRows(Rows rows) {

@@ -52,6 +52,8 @@ class ScanResponseBuilder {
   void AppendTableHeader(const std::vector<std::string>& names);
   Status AppendRecords(const ScanResult& batch);
   Rows FormatRows(const query::CellTable& table) const;
+  // Returns whether `rows` may be kept in addition to their records.
+  bool ReserveWithheldRows(const Rows& rows);
   Status AppendRows(Rows rows);
   Status AppendWithheldRows();
 

@@ -6,7 +6,9 @@
 namespace rpstore::query {
 namespace {
 
+// A chunk of larger or wider rows has fewer.
 constexpr std::size_t kMaxChunkBytesPerRow = 256;
+constexpr std::size_t kMaxChunkCellsPerRow = 32;
 // The columns of this many records are the first guess for all.
 constexpr std::size_t kSampleRows = 200;
 
@@ -22,9 +24,13 @@ TableSplitter::TableSplitter(const TableQuery& query, ParallelFor parallel_for,
       names_(selects_all_ ? required_.ListNames() : query.columns()) {}
 
 std::vector<RecordChunk> TableSplitter::CutChunks(std::span<const Record> records) {
+  if (!has_fixed_columns_ && row_count_ == 0 && !records.empty())
+    SplitChunks({{{records.first(std::min(records.size(), kSampleRows))}}}, [](auto&&...) {});
+  const std::size_t max_rows = std::clamp<std::size_t>(
+      max_chunk_rows_ * kMaxChunkCellsPerRow / names_.size(), 1, max_chunk_rows_);
   std::vector<RecordChunk> chunks;
   while (!records.empty()) {
-    const std::size_t max_count = std::min(records.size(), max_chunk_rows_);
+    const std::size_t max_count = std::min(records.size(), max_rows);
     std::size_t count = 0;
     for (std::size_t size_bytes = 0;
          count < max_count && size_bytes < max_chunk_rows_ * kMaxChunkBytesPerRow; ++count) {
@@ -33,10 +39,6 @@ std::vector<RecordChunk> TableSplitter::CutChunks(std::span<const Record> record
     chunks.push_back({records.first(count), row_count_});
     records = records.subspan(count);
     row_count_ += count;
-  }
-  if (!has_fixed_columns_ && !chunks.empty() && chunks.front().first_row == 0) {
-    const std::span<const Record> first = chunks.front().records;
-    SplitChunks({{{first.first(std::min(first.size(), kSampleRows))}}}, [](auto&&...) {});
   }
   return chunks;
 }
