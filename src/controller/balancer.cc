@@ -13,9 +13,9 @@ constexpr double kBusyWritesPerSecond = 100;
 constexpr Duration kPingRetryDelay = 2 * ControllerContext::kCallTimeout;
 
 // Indexed by TransferReason.
-constexpr std::array<std::string_view, 3> kTransferReasons = {
+constexpr std::array<std::string_view, 4> kTransferReasons = {
     "this node is not active or has disk pressure", "this node is congested",
-    "that node leads at least two groups fewer"};
+    "this node has become slower", "that node leads at least two groups fewer"};
 
 }  // namespace
 
@@ -108,7 +108,7 @@ void Balancer::StartTransfer(const placement::LeaderTransfer& transfer) {
         spdlog::info("transferring the leadership of group {:016x} to node {:016x}, because {}",
                      ToInteger(transfer.group), ToInteger(transfer.target),
                      kTransferReasons.at(ToInteger(transfer.reason)));
-        if (transfer.reason == placement::TransferReason::kCongestion) {
+        if (placement::IsForCongestion(transfer.reason)) {
           context_.leadership_shed_time = context_.runtime.Now();
         }
         context_.runtime.HitProbe("lifecycle.leader_transfer");

@@ -13,11 +13,19 @@ namespace {
 
 // Free space is measured, and an unchanged load is sent again, once in this many reports.
 constexpr std::uint64_t kReportsPerRefresh = 10;
+// Heartbeats, gossip and leases are fewer.
+constexpr std::uint64_t kMaxMessagesPerIdleReport = 200;
 
 }  // namespace
 
 void LoadReporter::ReportLoad() {
   NodeLoad load = context_.MeasureRates();
+  // Relaying, term checks and requests that fail count as no load, but can saturate a node.
+  const std::uint64_t message_count = context_.transport.GetStats().messages_received;
+  if (message_count - std::exchange(received_message_count_, message_count) >
+      kMaxMessagesPerIdleReport) {
+    load.busy_percent = context_.runtime.GetLoad().GetBusyPercent();
+  }
   UpdateDelayTimer(load);
   const TimePoint now = context_.runtime.Now();
   if (const std::optional<Duration> time = delays_.congestion_time()) {
@@ -62,7 +70,7 @@ void LoadReporter::ReportLoad() {
 }
 
 void LoadReporter::UpdateDelayTimer(const NodeLoad& load) {
-  if (load.writes_per_second + load.reads_per_second == 0) {
+  if (load.writes_per_second + load.reads_per_second + load.busy_percent == 0) {
     delay_timer_.reset();
     delays_.ResetCongestion();
   } else if (!delay_timer_) {
@@ -83,9 +91,12 @@ void LoadReporter::SampleDelays(TimePoint due_time) {
   const placement::DelayTracker::Sample sample{
       runtime.GetLoad(), now - due_time, context_.is_throttling_writes(),
       runtime.network().GetUnsentBytes(), context_.GetMeans().utilization};
-  const bool was_congested = delays_.congestion_time().has_value();
+  const std::optional<Duration> previous_time = delays_.congestion_time();
   delays_.RecordSample(now, sample);
-  if (was_congested || !delays_.congestion_time()) return;
+  // From then on the node may count as saturated.
+  constexpr Duration kFirstSecond = std::chrono::seconds(1);
+  if (previous_time < kFirstSecond && delays_.congestion_time() >= kFirstSecond) ReportLoad();
+  if (previous_time || !delays_.congestion_time()) return;
   spdlog::info(
       "the node is congested: {}% busy, queue delay {} ms, {} unsent bytes, writes {}throttled",
       sample.load.GetBusyPercent(), sample.load.queue_delay / std::chrono::milliseconds(1),

@@ -14,18 +14,20 @@ class LoadReporter {
  public:
   explicit LoadReporter(ControllerContext& context) : context_(context) { MeasureDiskSpace(); }
 
-  // Called every second. It also runs when congestion starts.
+  // Called every second. It also runs when congestion starts, and once that has lasted a second.
   void ReportLoad();
 
  private:
   void MeasureDiskSpace();
-  // Samples the delays only while `load` has requests, so that an idle node wakes up less often.
+  // Samples the delays only while `load` has a busy fraction, so that an idle node wakes up less
+  // often.
   void UpdateDelayTimer(const NodeLoad& load);
   void ScheduleDelaySample();
   void SampleDelays(TimePoint due_time);
 
   ControllerContext& context_;
   std::uint64_t report_count_ = 0;
+  std::uint64_t received_message_count_ = 0;  // At the last report.
   std::uint64_t disk_available_bytes_ = 0;
   bool measuring_disk_ = false;
   placement::DelayTracker delays_;

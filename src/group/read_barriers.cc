@@ -118,9 +118,10 @@ LogPosition ReadBarriers::FindRequiredPosition(std::span<const KeyRange> ranges,
   return log.GetPosition(index);
 }
 
-void ReadBarriers::Register(Barrier barrier) {
+void ReadBarriers::Register(Barrier new_barrier) {
+  Barrier& barrier =
+      pending_.emplace_hint(pending_.end(), ++last_id_, std::move(new_barrier))->second;
   barrier.answers = {ComputeAnswer(barrier.ranges)};
-  ++last_id_;
   if (HasReachedReadPosition(barrier)) {
     context_.runtime.HitProbe("group.read_position_reached");
     barrier.request_tick = context_.tick_count;
@@ -130,7 +131,6 @@ void ReadBarriers::Register(Barrier barrier) {
     if (barrier.is_leader_silent && barrier.answers.front().required > applier_.applied())
       on_leader_silent_();
   }
-  pending_.emplace_hint(pending_.end(), last_id_, std::move(barrier));
   checked_position_ = {};
 }
 
@@ -168,20 +168,37 @@ void ReadBarriers::SendRequests(std::uint64_t id, Barrier& barrier) {
     for (const Peer& voter : *voters) {
       if (barrier.FindAnswer(voter.id) != nullptr || raft_.IsFenced(voter.id)) continue;
       if (asks_one_peer && !raft_.IsLeader() && voter.id != raft_.leader()) continue;
-      wire::BarrierRequest& request =
-          *context_.AddControlMessage(group_, voter, raft_).mutable_barrier_request();
-      request.set_incarnation(incarnation_);
-      request.set_id(id);
-      request.set_applied_index(ToInteger(applier_.applied().index));
-      for (const KeyRange& range : barrier.ranges) {
-        request.add_bounds(range.low);
-        request.add_bounds(range.high);
+      VoterQueue& queue = voter_queues_[voter.id];
+      queue.voter = voter;
+      queue.held_ids.push_back(id);
+      if (!queue.awaited_request ||
+          context_.runtime.Now() < queue.awaited_request->send_time + raft::kTickPeriod) {
+        SendHeldRequests(queue);
       }
       if (asks_one_peer && !IsSuspected(raft::FindProgress(raft_.followers(), voter.id))) {
         return context_.runtime.HitProbe("group.barrier_asked_one_peer");
       }
     }
   }
+}
+
+void ReadBarriers::SendHeldRequests(VoterQueue& queue) {
+  for (const std::uint64_t id : queue.held_ids) {
+    const auto barrier = pending_.find(id);
+    if (barrier == pending_.end()) continue;
+    wire::BarrierRequest& request =
+        *context_.AddControlMessage(group_, queue.voter, raft_).mutable_barrier_request();
+    request.set_incarnation(incarnation_);
+    request.set_id(id);
+    request.set_applied_index(ToInteger(applier_.applied().index));
+    for (const KeyRange& range : barrier->second.ranges) {
+      request.add_bounds(range.low);
+      request.add_bounds(range.high);
+    }
+    queue.last_request = {id, context_.runtime.Now()};
+    if (!queue.awaited_request) queue.awaited_request = queue.last_request;
+  }
+  queue.held_ids.clear();
 }
 
 void ReadBarriers::HandleRequest(NodeId sender, const wire::BarrierRequest& request) {
@@ -208,11 +225,16 @@ void ReadBarriers::HandleRequest(NodeId sender, const wire::BarrierRequest& requ
 }
 
 void ReadBarriers::HandleReply(NodeId sender, const wire::BarrierReply& reply) {
-  const auto found = pending_.find(reply.id());
-  if (reply.incarnation() != incarnation_ || found == pending_.end() ||
-      found->second.FindAnswer(sender) != nullptr) {
-    return;
+  if (reply.incarnation() != incarnation_) return;
+  VoterQueue& queue = voter_queues_[sender];
+  if (reply.id() == queue.last_request.id) {
+    queue.awaited_request.reset();
+    SendHeldRequests(queue);
+  } else if (queue.awaited_request && reply.id() >= queue.awaited_request->id) {
+    queue.awaited_request = queue.last_request;
   }
+  const auto found = pending_.find(reply.id());
+  if (found == pending_.end() || found->second.FindAnswer(sender) != nullptr) return;
   const LogPosition required = DecodePosition(reply.required());
   const LogPosition commit = DecodePosition(reply.commit());
   found->second.answers.push_back({sender, required, Term{reply.term()}, reply.verified(),
@@ -238,6 +260,7 @@ void ReadBarriers::UpdateLeaderTimer(Barrier& barrier) {
 }
 
 void ReadBarriers::RestartAll() {
+  voter_queues_.clear();
   for (auto& entry : std::exchange(pending_, {})) {
     context_.runtime.HitProbe("group.barrier_restarted");
     Register(std::move(entry.second));
@@ -297,7 +320,10 @@ void ReadBarriers::CompleteSatisfied() {
 }
 
 void ReadBarriers::Tick() {
-  if (pending_.empty()) return;
+  if (pending_.empty()) {
+    for (auto& [node, queue] : voter_queues_) queue.held_ids.clear();
+    return;
+  }
   const TimePoint now = context_.runtime.Now();
   FinishIf([now](const Barrier& barrier) { return now - barrier.start_time >= barrier.timeout; },
            {StatusCode::kUnavailable, "the read barrier reached no quorum before its timeout"});
@@ -309,6 +335,7 @@ void ReadBarriers::Tick() {
                           barrier.answers.end());
     SendRequests(id, barrier);
   }
+  for (auto& [node, queue] : voter_queues_) SendHeldRequests(queue);
 }
 
 void ReadBarriers::FailAll(const Status& status) {

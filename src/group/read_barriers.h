@@ -61,12 +61,26 @@ class ReadBarriers {
     const Answer* FindAnswer(NodeId node) const;
   };
 
+  struct SentRequest {
+    std::uint64_t id = 0;
+    TimePoint send_time;
+  };
+  // While an answer of a voter is over a tick late, its requests leave once per tick, in one
+  // packet.
+  struct VoterQueue {
+    Peer voter;
+    std::vector<std::uint64_t> held_ids;
+    SentRequest last_request;
+    std::optional<SentRequest> awaited_request;  // Unanswered, and not later than `last_request`.
+  };
+
   const raft::Configuration& GetAppliedConfiguration() const;
   Answer ComputeAnswer(std::span<const KeyRange> ranges, LogIndex reader_applied_index = {}) const;
-  void Register(Barrier barrier);
+  void Register(Barrier new_barrier);
   // Adds the claim of `barrier` to its answers if no other answer is then needed.
   bool TryAcceptClaim(Barrier& barrier) const;
   void SendRequests(std::uint64_t id, Barrier& barrier);
+  void SendHeldRequests(VoterQueue& queue);
   void UpdateLeaderTimer(Barrier& barrier);
   bool HasReachedReadPosition(const Barrier& barrier) const;
   bool IsSatisfied(const Barrier& barrier) const;
@@ -80,6 +94,7 @@ class ReadBarriers {
   const std::uint64_t incarnation_;
   std::uint64_t last_id_ = 0;
   std::map<std::uint64_t, Barrier> pending_;
+  std::map<NodeId, VoterQueue> voter_queues_;
   std::vector<Callback<Status>> refused_;  // Emptied in every loop iteration.
   // CompleteSatisfied has nothing to do until the applied position differs from this one.
   LogPosition checked_position_;

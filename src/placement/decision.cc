@@ -1,6 +1,7 @@
 #include "placement/decision.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "placement/move_planning.h"
@@ -20,6 +21,7 @@ constexpr Duration kCoolingTime = 2min;
 constexpr Duration kTransferInterval = 900ms;
 // Several nodes see the same underused peer, so one that is not busy takes one chance in this many.
 constexpr std::uint64_t kTransferOdds = 3;
+constexpr std::chrono::duration<double> kSustainedLoadTimeConstant = 5s;
 constexpr Duration kMinBackoff = 250ms;
 constexpr std::size_t kMaxBackoffExponent = 4;
 constexpr double kLoadRiseFactor = 1.1;
@@ -259,26 +261,44 @@ void RecordChanges(const NodeSnapshot& node, NodeHistory& history) {
   }
 }
 
+void RecordSustainedLoad(const NodeSnapshot& node, NodeHistory& history) {
+  const Duration elapsed = node.now - std::exchange(history.sustained_load_time, node.now);
+  if (node.model.GetCongestionSeconds(node.self) > 0) return;
+  history.sustained_load = std::lerp(node.model.GetCountedLoad(node.self), history.sustained_load,
+                                     std::exp(-elapsed / kSustainedLoadTimeConstant));
+}
+
+// A node that a rising load has saturated would saturate its successor too.
+bool HasLostCapacity(const NodeSnapshot& node, const NodeHistory& history) {
+  return node.model.IsSaturated(node.self) &&
+         node.model.GetCountedLoad(node.self) < history.sustained_load;
+}
+
 std::vector<LeaderTransfer> DecideTransfers(const NodeSnapshot& node, NodeHistory& history,
                                             std::mt19937_64& random) {
   if (node.now < history.next_transfer_time) return {};
-  history.next_transfer_time = node.now + kTransferInterval;
   const bool may_lead = MayLead(node.model.nodes(), node.self);
+  const bool is_slowed = HasLostCapacity(node, history);
+  // A transfer aborts the group's moves, which on a slowed node may never complete.
+  const bool awaits_moves = may_lead && !is_slowed;
   std::vector<LeaderTransfer> transfers;
   for (const GroupSnapshot& group : node.groups) {
-    // A transfer would abort the group's moves.
-    if (!group.is_leader || (may_lead && !group.moving_ranges.empty())) continue;
+    if (!group.is_leader || (awaits_moves && !group.moving_ranges.empty())) continue;
     const std::optional<LeaderTransfer> transfer =
-        PlanTransfer(node.model, node.topology, group.load, group.successors);
+        PlanTransfer(node.model, node.topology, group.load, group.successors, is_slowed);
     // It also stalls the many clients of a group's relays.
     if (!transfer || (group.has_relays && transfer->reason == TransferReason::kLeaderCount))
       continue;
     transfers.push_back(*transfer);
   }
+  // A node that has just become congested checks in every round whether it is saturated.
+  if (!transfers.empty() || node.model.GetCongestionSeconds(node.self) != 1)
+    history.next_transfer_time = node.now + kTransferInterval;
   const bool was_imbalanced = std::exchange(history.is_imbalanced, !transfers.empty());
   if (!may_lead || transfers.empty()) return transfers;
   const bool is_due =
-      was_imbalanced && (node.model.IsBusy(node.self) || random() % kTransferOdds == 0);
+      is_slowed ||
+      (was_imbalanced && (node.model.IsBusy(node.self) || random() % kTransferOdds == 0));
   const std::size_t leader_count = std::ranges::count_if(node.groups, &GroupSnapshot::is_leader);
   // Gossip that is wrong about this node is probably wrong about its peers too.
   if (!is_due || leader_count != node.topology.GetLeaderCount(node.self)) return {};
@@ -301,6 +321,7 @@ void GroupHistory::RecordOffer(const RangeOffer& offer, TimePoint now) {
 
 Actions DecideActions(NodeSnapshot snapshot, NodeHistory& history, std::mt19937_64& random) {
   RecordChanges(snapshot, history);
+  RecordSustainedLoad(snapshot, history);
   Actions actions{.transfers = DecideTransfers(snapshot, history, random)};
   for (const LeaderTransfer& transfer : actions.transfers) {
     snapshot.model.AddLoad(transfer.changes);

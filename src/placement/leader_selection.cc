@@ -25,12 +25,13 @@ constexpr std::size_t kNodesPerCommonStall = 10;
 // stalled.
 bool IsReliableSuccessor(const NodeLoad& load, TransferReason reason) {
   if (load.has_shed_leadership) return false;
-  if (reason == TransferReason::kCongestion) return load.congestion_seconds <= 1;
+  if (reason != TransferReason::kLeaderCount) return load.congestion_seconds <= 1;
   return load.congestion_seconds == 0 && milliseconds(load.longest_stall_ms) <= kToleratedStall;
 }
 
-TransferReason SelectReason(const LoadModel& model, NodeId leader) {
+TransferReason SelectReason(const LoadModel& model, NodeId leader, bool is_slowed) {
   if (!MayLead(model.nodes(), leader)) return TransferReason::kIneligible;
+  if (is_slowed) return TransferReason::kSlowdown;
   return model.GetCongestionSeconds(leader) > kMinCongestionSeconds ? TransferReason::kCongestion
                                                                     : TransferReason::kLeaderCount;
 }
@@ -39,15 +40,15 @@ TransferReason SelectReason(const LoadModel& model, NodeId leader) {
 
 std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topology& topology,
                                            const GroupLoad& group,
-                                           const std::vector<NodeId>& successors) {
+                                           const std::vector<NodeId>& successors, bool is_slowed) {
   const NodeMap& nodes = model.nodes();
   const NodeId leader = group.route.leader;
-  const TransferReason reason = SelectReason(model, leader);
+  const TransferReason reason = SelectReason(model, leader, is_slowed);
   // A hot group makes any leader hot, and a transfer stalls its many clients.
-  if (reason != TransferReason::kIneligible && model.means().IsHot(group.rates))
+  if (reason != TransferReason::kIneligible && !is_slowed && model.means().IsHot(group.rates))
     return std::nullopt;
   const double moved_load = group.rates.GetLeaderLoad() - group.rates.GetFollowerLoad();
-  if (reason == TransferReason::kCongestion && moved_load < kMinPartLoad) return std::nullopt;
+  if (IsForCongestion(reason) && moved_load < kMinPartLoad) return std::nullopt;
   const auto get_load = [&](NodeId node) {
     return model.GetLoad(node) + kLoadPerLeadership * topology.GetLeaderCount(node);
   };
@@ -62,19 +63,23 @@ std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topolog
         topology.GetLeaderCount(node) + 2 > topology.GetLeaderCount(leader)) {
       return false;
     }
-    return IsReliableSuccessor(nodes.at(node).load, reason) &&
-           get_load(node) + kLoadPerLeadership + moved_load <
-               kMaxSuccessorLoadFraction * get_load(leader);
+    if (!IsReliableSuccessor(nodes.at(node).load, reason)) return false;
+    // By counted load, a slow machine would keep a group that is most of its work.
+    if (reason == TransferReason::kSlowdown && !model.IsBusy(node)) return true;
+    return get_load(node) + kLoadPerLeadership + moved_load <
+           kMaxSuccessorLoadFraction * get_load(leader);
   };
   std::optional<NodeId> target;
   for (const NodeId node : successors) {
     if (is_acceptable(node) && (!target || get_rank(node) < get_rank(*target))) target = node;
   }
   if (!target) return std::nullopt;
+  const double target_load =
+      reason == TransferReason::kSlowdown ? 0 : get_load(*target) + moved_load;
   return LeaderTransfer{group.route.group,
                         *target,
                         {{leader, -moved_load}, {*target, moved_load}},
-                        std::max(get_load(leader) - moved_load, get_load(*target) + moved_load),
+                        std::max(get_load(leader) - moved_load, target_load),
                         reason};
 }
 

@@ -15,14 +15,20 @@ inline constexpr Duration kLeadershipHoldOffTime = std::chrono::minutes(2);
 enum class TransferReason : std::uint8_t {
   kIneligible,  // See MayLead.
   kCongestion,
+  kSlowdown,     // The leader is saturated by less load than it has recently sustained.
   kLeaderCount,  // The target leads at least two groups fewer.
 };
+
+inline bool IsForCongestion(TransferReason reason) {
+  return reason == TransferReason::kCongestion || reason == TransferReason::kSlowdown;
+}
 
 struct LeaderTransfer {
   GroupId group{};
   NodeId target{};
   LoadChanges changes;
-  double resulting_load = 0;  // Of the old or the new leader, whichever has more.
+  // Of the old or the new leader, whichever has more. With kSlowdown, of the old one.
+  double resulting_load = 0;
   TransferReason reason = TransferReason::kLeaderCount;
 };
 
@@ -34,10 +40,10 @@ inline bool MayLead(const NodeMap& nodes, NodeId node) {
 // Returns the transfer of `group` to the least loaded acceptable one of `successors`, if there is a
 // TransferReason. A leadership cannot move back and forth: a transfer by count lowers the sum of
 // the squared counts and skips a node that has stalled, and a node that has shed a leadership takes
-// one only from an ineligible node.
+// one only from an ineligible node. `is_slowed` is the condition of kSlowdown.
 std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topology& topology,
                                            const GroupLoad& group,
-                                           const std::vector<NodeId>& successors);
+                                           const std::vector<NodeId>& successors, bool is_slowed);
 
 // Returns by how much the election timeout must grow to outlast the stalls that are common among
 // `nodes`. It is zero unless several nodes stall, so that one faulty node slows no failover.

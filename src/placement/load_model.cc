@@ -14,6 +14,7 @@ constexpr double kMinLoadOfBusyNode = 300;
 // A congested node with an ordinary load is on a slow machine, or its host is contended. Its
 // leaderships leave, but contention mostly ends sooner than this, and a move would then be wasted.
 constexpr std::uint32_t kSlowMachineSeconds = 60;
+constexpr std::uint32_t kMinSaturatedPercent = 92;
 constexpr double kMinRelativeFreeSpace = 0.75;
 constexpr double kMaxDiskWeight = 100;
 
@@ -108,12 +109,16 @@ double LoadModel::GetLoad(NodeId node) const {
   return std::max(0.0, GetSampledLoad(GetSample(node)) + GetCorrection(node));
 }
 
+bool LoadModel::IsSaturated(NodeId node) const {
+  const NodeLoad sample = GetSample(node);
+  return sample.busy_percent >= kMinSaturatedPercent && sample.congestion_seconds > 1;
+}
+
 bool LoadModel::NeedsLoadTransfer(NodeId node) const {
   const NodeLoad sample = GetSample(node);
   if (sample.congestion_seconds == 0) return false;
-  const double load = sample.congestion_seconds > kSlowMachineSeconds
-                          ? GetLoad(node)
-                          : ComputeNodeLoad(sample) + GetCorrection(node);
+  const double load =
+      sample.congestion_seconds > kSlowMachineSeconds ? GetLoad(node) : GetCountedLoad(node);
   return load > std::max(means_.GetOverloadThreshold(), kMinLoadOfBusyNode);
 }
 

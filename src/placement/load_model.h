@@ -102,12 +102,19 @@ class LoadModel {
   const ClusterMeans& means() const { return means_; }
 
   double GetLoad(NodeId node) const;
+  // Unlike GetLoad, it does not allow for a slow machine.
+  double GetCountedLoad(NodeId node) const {
+    return ComputeNodeLoad(GetSample(node)) + GetCorrection(node);
+  }
   // Returns the measured busy fraction of the node, scaled by the corrections.
   double GetUtilization(NodeId node) const;
   std::uint32_t GetCongestionSeconds(NodeId node) const {
     return GetSample(node).congestion_seconds;
   }
   bool IsBusy(NodeId node) const { return GetUtilization(node) > kMaxUtilization; }
+  // Returns whether the node has no CPU time to spare, and has been congested and busier than the
+  // mean for a second. Its counted load is then only what it completes, not its demand.
+  bool IsSaturated(NodeId node) const;
   // Returns whether requests wait at the node, and would wait less if it gave load to others.
   bool NeedsLoadTransfer(NodeId node) const;
   void AddLoad(NodeId node, double load) { corrections_[node] += load; }

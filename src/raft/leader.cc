@@ -79,7 +79,7 @@ void Raft::TickLeader(std::int64_t reply_delay_ticks) {
       (ticks_without_quorum >= kDegradedStepDownTicks || !HasVoterThatFailedEarlier())) {
     return BecomeFollower(term(), NodeId{});
   }
-  if (tick_count_ >= transfer_deadline_tick_) transfer_target_ = NodeId{};
+  if (tick_count_ - reply_delay_ticks >= transfer_deadline_tick_) transfer_target_ = NodeId{};
   YieldToFasterDisk();
   YieldIfPortIsBlocked();
 }

@@ -98,7 +98,8 @@ class ZoneOutageSpreadTest : public SpreadPolicyTest {
 TEST_F(ZoneOutageSpreadTest, SaturatingTailSpreadsWhileAZoneIsDownAndSurvivesTheLossOfAnother) {
   for (std::size_t index = 0; index < 12; index += 3) cluster_.machine(index).Crash();
   cluster_.world().RunFor(10s);
-  LimitCpus(/*cost_percent=*/130);  // A leader has one follower less to serve.
+  // A leader has one follower less to serve, and at 130% it may be only 58% busy.
+  LimitCpus(/*cost_percent=*/180);
   StartHotRoute();
   RunLoad(5s, true);
   EXPECT_GE(CountTailGroups(), 2);

@@ -35,6 +35,9 @@ constexpr std::size_t kMaxRelayLimit = 64;
 constexpr std::uint32_t kBusyRelayPercent = 65;
 constexpr std::uint32_t kBusyMarginPercent = 15;
 constexpr std::uint64_t kRequestsPerMove = 16;
+// A saturated relay also delays the requests of its own groups.
+constexpr std::uint32_t kSaturatedRelayPercent = 90;
+constexpr std::uint64_t kRequestsPerUrgentMove = 2;
 // A group needs relays above all three thresholds.
 constexpr double kMinRequestsPerSecond = 600;
 constexpr double kMinRatioToMeanNode = 2;
@@ -125,7 +128,10 @@ void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t clie
 const Peer* RelaySelector::SelectLessBusyRelay(const std::vector<Peer>& relays,
                                                RequestOrigin origin) const {
   std::mt19937_64& random = context_.runtime.random();
-  if (origin.relay_busy_percent < kBusyRelayPercent || random() % kRequestsPerMove != 0)
+  const std::uint64_t requests_per_move = origin.relay_busy_percent < kSaturatedRelayPercent
+                                              ? kRequestsPerMove
+                                              : kRequestsPerUrgentMove;
+  if (origin.relay_busy_percent < kBusyRelayPercent || random() % requests_per_move != 0)
     return nullptr;
   const Peer& target = relays[random() % relays.size()];
   const auto contact = contacts_.find(target.id);

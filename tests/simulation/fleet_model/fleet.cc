@@ -23,6 +23,8 @@ std::vector<std::size_t> ListFaultTargets(const FleetOptions& options,
       return {replicas[1]};
     case FaultTarget::kFollowers:
       return {replicas[1], replicas[2]};
+    case FaultTarget::kLeaderAndFollower:
+      return {replicas[0], replicas[1]};
     case FaultTarget::kMembers:
       return replicas;
     case FaultTarget::kZone:

@@ -10,7 +10,14 @@ namespace rpstore::fleet_model {
 
 enum class FaultKind : std::uint8_t { kNone, kPowerLoss, kCrash, kPause, kCutOff, kSteal };
 // Relative to the group that owns the tail of the busiest route.
-enum class FaultTarget : std::uint8_t { kLeader, kFollower, kFollowers, kMembers, kZone };
+enum class FaultTarget : std::uint8_t {
+  kLeader,
+  kFollower,
+  kFollowers,
+  kLeaderAndFollower,
+  kMembers,
+  kZone
+};
 
 // A period in which the dataset's time, and thus the insert rate, is multiplied by `factor`.
 struct Surge {

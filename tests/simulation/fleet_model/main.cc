@@ -94,6 +94,7 @@ void AddFaultOptions(CLI::App& command, FleetOptions& options) {
             {{"leader", FaultTarget::kLeader},
              {"follower", FaultTarget::kFollower},
              {"followers", FaultTarget::kFollowers},
+             {"leader-and-follower", FaultTarget::kLeaderAndFollower},
              {"members", FaultTarget::kMembers},
              {"zone", FaultTarget::kZone}},
             "Replicas of the busiest tail (by default its leader), or the leader's zone");

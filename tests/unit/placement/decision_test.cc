@@ -170,6 +170,39 @@ TEST_F(DecisionTest, LastingCongestionMovesALeadershipToAFollowerThatHasShedNone
   EXPECT_THAT(WaitForActions().transfers, IsEmpty());
 }
 
+class SaturatedLeaderTest : public DecisionTest {
+ protected:
+  // Node 1 leads one hot group with relays, and is not congested.
+  SaturatedLeaderTest() {
+    DisableRangeMoves();
+    for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = 50;
+    cluster_.GetNode(1).load.congestion_seconds = 0;
+    AddLedGroup(12'000);
+    groups_.back().has_relays = true;
+    EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+  }
+
+  void SaturateLeader(std::uint64_t completed_writes_per_second) {
+    NodeLoad& load = cluster_.GetNode(1).load;
+    load.writes_per_second = load.leader_writes_per_second = completed_writes_per_second;
+    load.busy_percent = 100;
+    load.congestion_seconds = 2;
+  }
+};
+
+TEST_F(SaturatedLeaderTest, LostCapacityMovesTheLeadershipAtOnceDespiteAMove) {
+  groups_.back().moving_ranges = {KeyRange::All()};
+  cluster_.GetNode(2).load.busy_percent = 95;
+  cluster_.GetNode(2).load.congestion_seconds = 2;
+  SaturateLeader(10'000);
+  EXPECT_THAT(WaitForActions(1s).transfers, ElementsAre(Field(&LeaderTransfer::target, NodeId{3})));
+}
+
+TEST_F(SaturatedLeaderTest, RisingLoadKeepsTheLeadership) {
+  SaturateLeader(14'000);
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+}
+
 TEST(StallAllowanceTest, CoversTwiceTheStallOfATenthOfTheNodesUpToALimit) {
   TestCluster cluster(30);
   for (const std::uint64_t node : {1, 2}) cluster.GetNode(node).load.longest_stall_ms = 5000;

@@ -137,6 +137,18 @@ TEST_F(LogExchangeTest, DuplicatedRelayAppendsOnce) {
   EXPECT_EQ(GetRaft(kC).GetCommitPosition(), position_);
 }
 
+TEST_F(LogExchangeTest, EntriesInFlightAreNotRelayedAgain) {
+  const Message relay = CaptureRelay();
+  GetRaft(kB).Step(CaptureRequest(kC, kB));
+  ProcessEffects(kB);
+  ASSERT_EQ(messages().size(), 1);
+  EXPECT_EQ(messages().front().kind, MessageKind::kExchangeReply);
+  EXPECT_TRUE(messages().front().entries.empty());
+  messages().push_front(relay);
+  RunUntilIdle();
+  EXPECT_EQ(GetRaft(kC).GetCommitPosition(), position_);
+}
+
 TEST_F(LogExchangeTest, FollowerThatVotedInANewerTermIgnoresADelayedRelay) {
   const Message relay = CaptureRelay();
   GetRaft(kC).Step({.kind = MessageKind::kVote,
