@@ -70,7 +70,7 @@ class Write(NamedTuple):
 
 class Read(NamedTuple):
     client: str
-    kind: str  # get, scan, stream, backup or STREAM_PREFIX.
+    kind: str  # get, scan, stream, window, backup or STREAM_PREFIX.
     start: float
     end: float
     status: str

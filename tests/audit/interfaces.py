@@ -116,6 +116,10 @@ class PythonInterface:
             raise
         return records
 
+    def read_changes(self, key_range: KeyRange, cursor: str | None) -> rpstore.ChangePage:
+        with self._use_client() as client:
+            return client.read_changes(start=key_range.low, end=key_range.high, cursor=cursor)
+
     @contextmanager
     def _use_client(self) -> Iterator[rpstore.Client]:
         if self._generator.random() < 0.001:

@@ -36,6 +36,7 @@ _CLIENT_SETS = {
     "mixed": [*_list_clients("mixed", 5, 5, 5, 1, 0.3, 0.05, others=("cli", "http")),
               *_list_clients("reads", 5, others=("http",)), *_list_clients("writes", 0.05),
               ("asyncio", 5, "mixed"), ("asyncio", 0.3, "mixed")],
+    "followers": [*_list_clients("follower", 5, 0.3), ("asyncio", 5, "follower")],
     "without-python": _list_clients("mixed", others=("cli", "http") * 4),
     "without-http": _list_clients("mixed", 5, 5, others=("cli",) * 3),
     "bulk": _list_clients("bulk", 5),
@@ -85,7 +86,7 @@ def _run_client(options: argparse.Namespace, name: ClientName, workload: str,
             "bulk": lambda: client.send_bulk_request(options.bulk_records),
             "spread": client.send_spread_request, "aged": client.send_aged_request,
             "hot": lambda: client.append_to_route(options.hot_route, _HOT_BATCH_SIZE),
-            "loader": client.send_loader_batch}
+            "loader": client.send_loader_batch, "follower": client.follow_shared_keys}
         while not stop_event.is_set():
             time.sleep(generator.expovariate(1 / _MEAN_THINK_SECONDS))
             requests[workload]()

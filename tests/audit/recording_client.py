@@ -13,7 +13,7 @@ from audit.history import (
     STREAM_PREFIX, WIDE_KEY_COUNT, KeyRange, Operation, Read, Write, format_tail_key,
     format_wide_key, hash_value,
 )
-from audit.interfaces import Interface, Mutation, Records, RequestError
+from audit.interfaces import Interface, Mutation, PythonInterface, Records, RequestError
 
 _ROUTE_COUNT = 6
 _SHARED_KEY_COUNT = 400
@@ -49,6 +49,9 @@ class RecordingClient:
         self._output = output
         self._sequence = itertools.count()
         self._last_status = OK
+        self._mirror: dict[str, str] = {}
+        self._cursor: str | None = None
+        self._window_start: float | None = None
 
     def send_random_request(self) -> None:
         weights = {self._append_records: 30, self._write_shared_keys: 30, self._get_shared_key: 15,
@@ -59,6 +62,26 @@ class RecordingClient:
     def read_contended_keys(self) -> None:
         """A client that only does this never learns of a new leader from a write."""
         self._scan_range(KeyRange(FIRST_KEY, _format_shared_key(4)))
+
+    def follow_shared_keys(self) -> None:
+        """Applies a page of changes. After a window, the mirror is checked like a scan's result."""
+        interface = self._interface
+        assert isinstance(interface, PythonInterface)
+        key_range = KeyRange(FIRST_KEY, _format_shared_key(_SHARED_KEY_COUNT))
+        time.sleep(2 * self._generator.random() ** 8)  # A long pause overflows the erased lists.
+        start, end, status, page = self._time_request(
+            lambda: interface.read_changes(key_range, self._cursor))
+        if page is None:
+            return self._record(Read(self._name, "window", start, end, status, *key_range, [], []))
+        for low, high in [*page.erased, *page.lost]:
+            self._mirror = {key: value for key, value in self._mirror.items()
+                            if not low <= key.encode() < (high or b"")}
+        self._mirror.update((key.decode(), value.decode()) for key, value in page.records)
+        self._cursor, self._window_start = page.cursor, self._window_start or start
+        if page.is_complete:
+            self._record(Read(self._name, "window", self._window_start, end, OK, *key_range,
+                              *_split_records(sorted(self._mirror.items()))))
+            self._window_start = None
 
     def write_contended_key(self) -> None:
         self._write_batch([Mutation("put", FIRST_KEY, self._draw_value())])

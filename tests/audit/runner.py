@@ -126,7 +126,8 @@ def _list_expected_probes(options: argparse.Namespace) -> list[str]:
 @contextmanager
 def _run_clients(injector: Injector, options: argparse.Namespace) -> Iterator[None]:
     optional_clients = {"bulk": options.bulk_records, "wide": options.wide_records,
-                        "tail": options.hot_rate, "spread": options.spread}
+                        "tail": options.hot_rate, "spread": options.spread,
+                        "followers": not options.old_binary}  # They need `upgrade finalize`.
     with ExitStack() as stack:
         for clients in ["mixed", "mixed", *filter(optional_clients.get, optional_clients)]:
             stack.enter_context(

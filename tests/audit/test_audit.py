@@ -24,6 +24,7 @@ def test_guarantees_hold_under_faults(tmp_path, placement, scenarios, network_sc
     assert not result.violations, format_summary(result)
     assert not result.missed_probes
     assert result.status["splits"] > 0
+    assert any(read.kind == "window" and read.keys for read in result.operations)
 
     # The recorded history suffices to expose the loss of one record.
     writes = [write for write in result.operations if isinstance(write, Write)]
