@@ -58,7 +58,7 @@ def run_bench(cluster: Cluster, *options: object, updates_dataset: bool = True) 
             print(f"  {name}: p50 / p99 / max {quantiles} ms, {latency['errors']} of"
                   f" {latency['count'] + latency['errors']} failed")
     counters = measurements["counters"]
-    if scan_count := counters.get("checked_scans"):
+    if scan_count := counters.get("measured_scans") and counters["checked_scans"]:
         print("  per scan:", ", ".join(f"{counters[f'scanner_{name}'] / scan_count:.2f} {name}"
                                        for name in ("messages", "forwards", "broadcasts")))
 
@@ -83,6 +83,7 @@ def measure_idle_cost(cluster: Cluster, options: argparse.Namespace) -> None:
                                      count_written_bytes())
     cpu_seconds = cluster.measure_cpu_seconds()
     time.sleep(options.seconds)
+    loop_count = options.nodes * options.threads
     node_seconds = options.seconds * options.nodes
     cpu_share = (cluster.measure_cpu_seconds() - cpu_seconds) / node_seconds
     after = cluster.sum_metrics()
@@ -90,7 +91,7 @@ def measure_idle_cost(cluster: Cluster, options: argparse.Namespace) -> None:
                     - before["rpstore_gossip_sent_bytes_total"])
     resident_bytes = sum(node.get_process().measure_resident_bytes() for node in cluster.nodes)
     print(f"idle: {status['buckets']} buckets, {status['index_pages']} index pages,"
-          f" {after['rpstore_gossip_entries'] / options.nodes:.0f} gossip entries\n"
+          f" {after['rpstore_gossip_entries'] / loop_count:.0f} gossip entries\n"
           f"  per node: {cpu_share:.1%} of a core, {gossip_bytes / node_seconds:.0f} B/s of gossip,"
           f" {(count_written_bytes() - written_bytes) / node_seconds:.0f} B/s written,"
           f" {resident_bytes / options.nodes / 2**20:.0f} MiB resident", flush=True)

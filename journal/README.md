@@ -10,6 +10,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [libraries](libraries.md): Which libraries are used, and the problems with them.
 - [transport](transport.md): The transport and the event loop: cost per message, priorities, TLS handshakes.
 - [tls-connections](tls-connections.md): Thousands of TLS clients that start at once, and session resumption across nodes.
+- [event-loop-count](event-loop-count.md): `--threads` on three large machines, and its default.
 - [threads](threads.md): Several event loops in one process.
 - [allocator](allocator.md): The allocator, link options and the memory of idle nodes.
 - [idle-cost](idle-cost.md): The wake-ups of an idle node, and why its heartbeats stay.
@@ -65,6 +66,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 
 - [rp-star-variants](rp-star-variants.md): Index pages, images or broadcasts.
 - [unavailable-range-broadcasts](unavailable-range-broadcasts.md): Limiting the look-ups of ranges that have no quorum.
+- [many-buckets](many-buckets.md): 400,000 buckets, and the work that grew with their number.
 - [index-pages](index-pages.md): Index pages as soft state.
 - [addressing-at-600-processes](addressing-at-600-processes.md): Measurements of new and stale clients, hot tails, wide scans and the variants.
 - [cold-clients](cold-clients.md): Bulk look-ups for thousands of new clients.
