@@ -1,6 +1,8 @@
 #include "format/commit_time_column.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <optional>
 #include <utility>
 
@@ -18,6 +20,9 @@ namespace {
 
 using ColumnChecksum = std::uint32_t;
 using TimeArray = absl::FixedArray<std::uint64_t, 512>;
+
+// The times of a flushed block lie within seconds, for which a bitmap is faster than sorting.
+constexpr CommitTime kMaxBitmapSpan = 16384;
 
 // A block starts with its own checksum.
 ColumnChecksum ComputeColumnChecksum(const Slice& block, std::string_view payload) {
@@ -38,6 +43,48 @@ Slice EncodeColumn(const Slice& block, std::span<std::uint64_t> distinct_times,
       ComputeColumnChecksum(block, std::string_view(column).substr(sizeof(ColumnChecksum)));
   std::memcpy(column.data(), &checksum, sizeof(checksum));
   return Slice(std::move(column));
+}
+
+// Both replace each of `times` by its index in `distinct_times`, which they fill in ascending
+// order, and return the number of distinct times.
+std::size_t RankBySorting(std::span<std::uint64_t> times, std::span<std::uint64_t> distinct_times) {
+  // Sorting each time together with its position spares a search for each entry.
+  constexpr int kPositionBits = 64 - kCommitTimeBits;
+  static_assert(kMaxBlockEntries == std::size_t{1} << kPositionBits);
+  TimeArray sort_keys(times.size());
+  for (std::size_t position = 0; position < times.size(); ++position) {
+    sort_keys[position] = (times[position] << kPositionBits) | position;
+  }
+  boost::sort::pdqsort_branchless(sort_keys.begin(), sort_keys.end());
+  std::size_t time_index = 0;
+  CommitTime time = sort_keys.front() >> kPositionBits;
+  for (const std::uint64_t sort_key : sort_keys) {
+    const CommitTime previous_time = std::exchange(time, sort_key >> kPositionBits);
+    time_index += static_cast<std::size_t>(time != previous_time);
+    distinct_times[time_index] = time;
+    times[sort_key % kMaxBlockEntries] = time_index;
+  }
+  return time_index + 1;
+}
+
+std::size_t RankByBitmap(std::span<std::uint64_t> times, CommitTime min_time, CommitTime max_time,
+                         std::span<std::uint64_t> distinct_times) {
+  constexpr std::size_t kWordBits = 64;
+  absl::FixedArray<std::uint64_t, kMaxBitmapSpan / kWordBits> words(
+      (max_time - min_time) / kWordBits + 1, 0);
+  for (const CommitTime time : times)
+    words[(time - min_time) / kWordBits] |= std::uint64_t{1} << (time - min_time) % kWordBits;
+  std::array<std::uint16_t, kMaxBitmapSpan> indexes;  // Set only at the offsets of `times`.
+  std::size_t distinct_count = 0;
+  for (std::size_t word_index = 0; word_index < words.size(); ++word_index) {
+    for (std::uint64_t bits = words[word_index]; bits != 0; bits &= bits - 1) {
+      const std::size_t offset = word_index * kWordBits + std::countr_zero(bits);
+      indexes[offset] = distinct_count;
+      distinct_times[distinct_count++] = min_time + offset;
+    }
+  }
+  for (std::uint64_t& time : times) time = indexes[time - min_time];
+  return distinct_count;
 }
 
 // Fills the first `entry_count` of `times`, which has GetPaddedCount(entry_count) elements, and
@@ -83,30 +130,16 @@ Result<CommitTime> DecodeColumn(const Slice& block, const Slice& column, std::si
 
 Slice EncodeCommitTimes(const Slice& block, std::span<const Entry> entries) {
   if (entries.empty()) return {};
-  const CommitTime first_time = entries.front().commit_time;
-  if (std::ranges::all_of(entries,
-                          [&](const Entry& entry) { return entry.commit_time == first_time; })) {
-    return EncodeConstantCommitTimes(block, first_time);
-  }
-  // Sorting each time together with its entry's position spares a search for each entry.
-  constexpr int kPositionBits = 64 - kCommitTimeBits;
-  static_assert(kMaxBlockEntries == std::size_t{1} << kPositionBits);
-  TimeArray sort_keys(entries.size());
-  for (std::size_t position = 0; position < entries.size(); ++position) {
-    sort_keys[position] = (CommitTime{entries[position].commit_time} << kPositionBits) | position;
-  }
-  boost::sort::pdqsort_branchless(sort_keys.begin(), sort_keys.end());
+  TimeArray times(entries.size());
+  std::ranges::transform(entries, times.begin(),
+                         [](const Entry& entry) -> CommitTime { return entry.commit_time; });
+  const auto [min_time, max_time] = std::ranges::minmax(times);
+  if (min_time == max_time) return EncodeConstantCommitTimes(block, min_time);
   TimeArray distinct_times(entries.size());
-  TimeArray indexes(entries.size());
-  std::size_t time_index = 0;
-  CommitTime time = sort_keys.front() >> kPositionBits;
-  for (const std::uint64_t sort_key : sort_keys) {
-    const CommitTime previous_time = std::exchange(time, sort_key >> kPositionBits);
-    time_index += static_cast<std::size_t>(time != previous_time);
-    distinct_times[time_index] = time;
-    indexes[sort_key % kMaxBlockEntries] = time_index;
-  }
-  return EncodeColumn(block, std::span(distinct_times).first(time_index + 1), indexes);
+  const std::size_t distinct_count = max_time - min_time < kMaxBitmapSpan
+                                         ? RankByBitmap(times, min_time, max_time, distinct_times)
+                                         : RankBySorting(times, distinct_times);
+  return EncodeColumn(block, std::span(distinct_times).first(distinct_count), times);
 }
 
 Slice EncodeConstantCommitTimes(const Slice& block, CommitTime time) {

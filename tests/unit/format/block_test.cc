@@ -12,6 +12,7 @@
 #include "format/block_builder.h"
 #include "format/column/decimal.h"
 #include "format/column/integer_column.h"
+#include "format/commit_time_column.h"
 #include "format/merge.h"
 #include "rpstore/limits.h"
 #include "support/kernel_comparison.h"
@@ -203,6 +204,25 @@ TEST(ColumnCodecTest, AllInstructionSetsAgreeOnIntactAndDamagedBlocks) {
       ASSERT_TRUE(DoKernelsAgree(header, {})) << round;
       ASSERT_TRUE(DoKernelsAgree(header, {.range = &range})) << round;
       payload[random() % payload.size()] ^= static_cast<char>(1 << random() % 8);
+    }
+  }
+}
+
+TEST(CommitTimeColumnTest, RestoresTimesOfEverySpan) {
+  std::mt19937_64 random(1);
+  Versions versions;
+  for (int index = 0; index < 300; ++index) versions[fmt::format("key{:03}", index)] = "value";
+  std::vector<Entry> entries = ToEntries(versions);
+  const Slice block = EncodeBlock(entries, BlockCodec::kColumns);
+  constexpr CommitTime kFirstTime = 1'800'000'000'000;
+  for (CommitTime power = 1; power < kFirstTime; power *= 2) {
+    for (const CommitTime span : {power - 1, power}) {
+      for (Entry& entry : entries) entry.commit_time = kFirstTime + random() % (span + 1);
+      entries[7].commit_time = kFirstTime + span;
+      entries[8].commit_time = kFirstTime;
+      ASSERT_EQ(DecodeBlockWithTimes(block, EncodeCommitTimes(block, entries)).value().entries,
+                entries)
+          << span;
     }
   }
 }
