@@ -15,6 +15,9 @@ constexpr std::size_t kMutationOverheadBytes = 128;
 constexpr std::size_t kMissFanOut = 8;
 // A request this soon after a completion is taken to be caused by it.
 constexpr Duration kMaxClosedLoopGap = std::chrono::microseconds(500);
+// A thread that reads its replies later limits its callers itself, so shorter replication rounds
+// would only cost the servers syncs.
+constexpr Duration kMaxClosedLoopReadDelay = std::chrono::milliseconds(1);
 
 constexpr Duration kMaxHandshakeWait = std::chrono::seconds(1);
 // A miss that has failed for longer than an election takes is in an unavailable range.
@@ -174,7 +177,9 @@ void Writer::ApplyStatuses(WritePart part, ReplyStatuses& statuses,
   }
   part.indexes.resize(retried_count);
   if (batch.unfinished_count == 0 || !released.empty()) {
-    shared_.closed_loop_until = context_.runtime.Now() + kMaxClosedLoopGap;
+    const TimePoint now = context_.runtime.Now();
+    if (now - context_.runtime.network().GetArrivalTime() <= kMaxClosedLoopReadDelay)
+      shared_.closed_loop_until = now + kMaxClosedLoopGap;
   }
   if (!history.unanswered) history.lease = nullptr;
   if (batch.erasure != nullptr) batch.erasure->history = history;

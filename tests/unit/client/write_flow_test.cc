@@ -62,6 +62,25 @@ class WriteFlowTest : public testing::Test {
   int next_key_index_ = 0;
 };
 
+TEST_F(WriteFlowTest, WriteIsClosedLoopOnlyIfTheClientHasReadThePreviousReplyPromptly) {
+  SimulatedMachine& client_machine = cluster.world.machine(MockCluster::kNodeCount);
+  std::vector<bool> closed_loop_flags;
+  cluster.write_hook = [&](std::size_t, const wire::WriteRequest& request) {
+    closed_loop_flags.push_back(request.is_closed_loop());
+    return script;
+  };
+  cluster.world.RunFor(10ms);
+  ExpectOutcome(StartWrite(1), StatusCode::kOk);
+  StartWrite(1);
+  ASSERT_TRUE(cluster.world.RunUntil([&] { return closed_loop_flags.size() == 2; }));
+  client_machine.Pause();
+  cluster.world.RunFor(20ms);
+  client_machine.Resume();
+  ExpectOutcome(calls.back(), StatusCode::kOk);
+  ExpectOutcome(StartWrite(1), StatusCode::kOk);
+  EXPECT_THAT(closed_loop_flags, ElementsAre(false, true, false));
+}
+
 TEST_F(WriteFlowTest, WritesWaitForRetryAfterAndThenShareOneRequest) {
   script.retry_after = 300ms;
   ExpectOutcome(StartWrite(1), StatusCode::kOk);
