@@ -217,22 +217,22 @@ Slice BlockEvaluator::ProjectEntries() {
 Slice BlockEvaluator::ProjectColumns() {
   format::ColumnView& view = reader_.view();
   BlockHeader header = reader_.header();
-  format::FieldWriter writer(header.raw_bytes);
+  writer_.Reset(header.raw_bytes);
   std::size_t raw_bytes = 0;
   for (FieldView& field : view.keys().fields)
-    raw_bytes += CopySegment({field.prefix, &field}, header.entry_count, writer);
-  writer.CopyShapes(view.encoded_shapes());
+    raw_bytes += CopySegment({field.prefix, &field}, header.entry_count);
+  writer_.CopyShapes(view.encoded_shapes());
   for (FieldList& shape : view.value_shapes()) {
     if (shape.rows.empty()) continue;
     if (!FindShapeProjection(shape)) {
-      raw_bytes += EncodeShape(shape, writer);
+      raw_bytes += EncodeShape(shape);
       continue;
     }
     for (const TextSegment& segment : shape_projection_.segments)
-      raw_bytes += CopySegment(segment, shape.rows.size(), writer);
+      raw_bytes += CopySegment(segment, shape.rows.size());
   }
   if (raw_bytes > header.raw_bytes) reader_.ReportMalformedBlock();
-  const std::string payload = writer.FinishPayload();
+  const std::string payload = writer_.FinishPayload();
   header.raw_bytes = raw_bytes;
   header.payload = payload;
   return Slice(SerializeBlock(header));
@@ -253,20 +253,19 @@ bool BlockEvaluator::FindShapeProjection(FieldList& shape) {
   return irregular_indexes.empty() && are_groups_equal;
 }
 
-std::size_t BlockEvaluator::CopySegment(const TextSegment& segment, std::size_t row_count,
-                                        format::FieldWriter& writer) {
-  writer.AddPrefix(segment.constant);
+std::size_t BlockEvaluator::CopySegment(const TextSegment& segment, std::size_t row_count) {
+  writer_.AddPrefix(segment.constant);
   std::size_t size_bytes = segment.constant.size() * row_count;
   if (FieldView* const field = segment.field) {
-    writer.CopyField(field->kind, field->encoded, field->text);
+    writer_.CopyField(field->kind, field->encoded, field->text);
     size_bytes += reader_.view().CountCellBytes(*field, row_count);
   } else {
-    writer.WriteEnd();
+    writer_.WriteEnd();
   }
   return size_bytes;
 }
 
-std::size_t BlockEvaluator::EncodeShape(FieldList& shape, format::FieldWriter& writer) {
+std::size_t BlockEvaluator::EncodeShape(FieldList& shape) {
   matches_.clear();
   SelectFromShape(shape);
   if (!reader_.status().ok()) return 0;
@@ -274,7 +273,7 @@ std::size_t BlockEvaluator::EncodeShape(FieldList& shape, format::FieldWriter& w
   std::vector<std::string_view> values;
   std::size_t size_bytes = 0;
   for (const Match& match : matches_) size_bytes += values.emplace_back(match.entry.value).size();
-  format::WriteFields(values, {}, writer);
+  format::WriteFields(values, {}, writer_);
   return size_bytes;
 }
 

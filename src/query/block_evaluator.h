@@ -68,9 +68,8 @@ class BlockEvaluator {
   // Returns whether one projection holds for all rows of `shape`, and sets `shape_projection_`.
   bool FindShapeProjection(FieldList& shape);
   // These two return the raw size of what they write.
-  std::size_t CopySegment(const TextSegment& segment, std::size_t row_count,
-                          format::FieldWriter& writer);
-  std::size_t EncodeShape(FieldList& shape, format::FieldWriter& writer);
+  std::size_t CopySegment(const TextSegment& segment, std::size_t row_count);
+  std::size_t EncodeShape(FieldList& shape);
   Slice ProjectColumns();
   Slice ProjectEntries();
 
@@ -79,6 +78,7 @@ class BlockEvaluator {
   ShapeParser shape_parser_{reader_};
   MemberFilter member_filter_{reader_};
   RecordEvaluator record_evaluator_;
+  format::FieldWriter writer_{0};
   Counters counters_;
   std::size_t irregular_row_count_ = 0;  // Of the current block.
   std::size_t remaining_parsed_block_count_ = 0;

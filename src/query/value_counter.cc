@@ -15,7 +15,6 @@ namespace {
 
 using format::FieldKind;
 
-// A tally beyond this size counts no further blocks, and leaves the limits to the scan's consumer.
 constexpr std::size_t kMaxTallyBytes = std::size_t{4} << 20;
 constexpr std::size_t kBytesPerText = 64;
 constexpr std::uint64_t kMaxIndexedNumber = 65535;
@@ -23,33 +22,45 @@ constexpr std::uint64_t kMaxIndexedNumber = 65535;
 // The values that consist of a prefix, a number with a least count of digits, and a suffix.
 using NumberPattern = std::tuple<std::string, std::size_t, std::string>;
 
-struct DividedBlocks {
-  std::vector<BlockHeader> isolated;  // With columns, and with current records of the range only.
-  std::vector<BlockRun> other_runs;
+// The verified blocks of a run that overlap a range.
+struct VerifiedRun {
+  KeyRange clip;  // Within the range.
+  std::vector<BlockHeader> blocks;
+  std::vector<DecodedEntries> keys;  // For each block. Empty until an older block overlaps it.
 };
 
-Result<DividedBlocks> DivideBlocks(const std::vector<BlockRun>& runs, const KeyRange& range) {
-  DividedBlocks divided;
-  for (const BlockRun& run : runs) divided.other_runs.push_back({run.clip});
-  std::optional<std::string_view> last_key;  // Of all earlier blocks.
+Result<std::vector<VerifiedRun>> VerifyRuns(const std::vector<BlockRun>& runs,
+                                            const KeyRange& range) {
+  std::vector<VerifiedRun> verified;
+  verified.reserve(runs.size());
+  for (const BlockRun& run : runs) verified.push_back({run.clip.Intersect(range)});
   BlockSequence blocks(runs, range, /*reverse=*/false);
-  while (!blocks.empty()) {
-    const auto [run_index, bytes, header] = blocks.front();
-    blocks.PopFront();
-    const auto is_inside = [&header = header](const KeyRange& bounds) {
-      return bounds.low <= header.first_key && header.last_key < bounds.high;
-    };
-    if (header.codec == BlockCodec::kColumns && last_key < header.first_key &&
-        (blocks.empty() || header.last_key < blocks.front().header.first_key) && is_inside(range) &&
-        is_inside(runs[run_index].clip)) {
-      divided.isolated.push_back(header);
-    } else {
-      divided.other_runs[run_index].blocks.push_back(*bytes);
-    }
-    last_key = std::max(last_key.value_or(""), header.last_key);
+  for (; !blocks.empty(); blocks.PopFront()) {
+    verified[blocks.front().run_index].blocks.push_back(blocks.front().header);
+    verified[blocks.front().run_index].keys.emplace_back();
   }
   if (!blocks.status().ok()) return MakeError(blocks.status());
-  return divided;
+  return verified;
+}
+
+// Appends the keys of `run` that lie between the first and the last key of `block`.
+Status ListKeysWithin(const BlockHeader& block, VerifiedRun& run,
+                      std::vector<std::string_view>& keys) {
+  for (auto other =
+           std::ranges::lower_bound(run.blocks, block.first_key, {}, &BlockHeader::last_key);
+       other != run.blocks.end() && other->first_key <= block.last_key; ++other) {
+    DecodedEntries& decoded = run.keys[other - run.blocks.begin()];
+    if (decoded.entries.empty()) {
+      const auto result = DecodeVerifiedBlock(*other, {.skips_values = true}, decoded);
+      if (!result) return result.error();
+    }
+    const std::span<const Entry> entries = ClipEntries(decoded.entries, run.clip);
+    for (const Entry& entry : entries.subspan(CountEntriesBelow(entries, block.first_key))) {
+      if (entry.key > block.last_key) break;
+      keys.push_back(entry.key);
+    }
+  }
+  return Status::Ok();
 }
 
 }  // namespace
@@ -57,17 +68,24 @@ Result<DividedBlocks> DivideBlocks(const std::vector<BlockRun>& runs, const KeyR
 // The counts of one thread at a time.
 class ValueCounter::Tally {
  public:
-  const Status& status() const { return reader_.status(); }
+  const Status& status() const { return status_; }
   bool IsFull() const { return size_bytes_ > kMaxTallyBytes; }
 
   // Returns the number of records that it has counted.
-  std::size_t CountBlock(const BlockHeader& header, const KeyFilter& selects_key) {
-    if (!reader_.Open(header, /*uses_columns=*/true)) return 0;
+  std::size_t CountRuns(std::span<VerifiedRun> runs, const KeyFilter& selects_key) {
     std::size_t record_count = 0;
-    for (FieldList& shape : reader_.view().value_shapes()) {
-      const std::span<const RowIndex> indexes = SelectRows(shape, selects_key);
-      if (!indexes.empty()) CountRows(shape, indexes);
-      record_count += indexes.size();
+    for (std::size_t index = 0; index < runs.size(); ++index) {
+      for (const BlockHeader& block : runs[index].blocks) {
+        newer_keys_.clear();
+        for (VerifiedRun& newer_run : runs.first(index)) {
+          if (status_.ok()) status_ = ListKeysWithin(block, newer_run, newer_keys_);
+        }
+        if (reader_.Open(block, /*uses_columns=*/true)) {
+          ExcludeRows(runs[index].clip, selects_key);
+          record_count += CountBlock();
+        }
+        if (status_.ok()) status_ = reader_.status();
+      }
     }
     return record_count;
   }
@@ -101,16 +119,55 @@ class ValueCounter::Tally {
   }
 
  private:
-  std::span<const RowIndex> SelectRows(const FieldList& shape, const KeyFilter& selects_key) {
-    const std::span<const RowIndex> all_indexes =
-        reader_.view().keys().rows.first(shape.rows.size());
-    if (!selects_key) return all_indexes;
-    reader_.PrepareKeys(all_indexes.size());
-    indexes_.clear();
-    std::ranges::copy_if(all_indexes, std::back_inserter(indexes_), [&](RowIndex index) {
-      return selects_key(reader_.ReadKey(shape.rows[index]));
-    });
-    return indexes_;
+  // Returns the number of keys of the block that are below `key`.
+  std::size_t CountKeysBelow(std::string_view key) {
+    std::size_t begin = 0;
+    for (std::size_t end = reader_.header().entry_count; begin < end;) {
+      const std::size_t middle = (begin + end) / 2;
+      reader_.ReadKey(middle) < key ? begin = middle + 1 : end = middle;
+    }
+    return begin;
+  }
+
+  // Sets `is_excluded_` for the rows of the block.
+  void ExcludeRows(const KeyRange& clip, const KeyFilter& selects_key) {
+    const BlockHeader& block = reader_.header();
+    const std::size_t row_count = block.entry_count;
+    reader_.PrepareKeys(selects_key ? row_count : newer_keys_.size() * std::bit_width(row_count));
+    const std::size_t begin = clip.low <= block.first_key ? 0 : CountKeysBelow(clip.low);
+    const std::size_t end = block.last_key < clip.high ? row_count : CountKeysBelow(clip.high);
+    is_excluded_.assign(row_count, 1);
+    std::fill_n(is_excluded_.data() + begin, std::max(begin, end) - begin, 0);
+    for (const std::string_view key : newer_keys_) {
+      const std::size_t row = CountKeysBelow(key);
+      if (row < row_count && reader_.ReadKey(row) == key) is_excluded_[row] = 1;
+    }
+    for (std::size_t row = begin; selects_key && row < end; ++row) {
+      if (!selects_key(reader_.ReadKey(row))) is_excluded_[row] = 1;
+    }
+  }
+
+  std::size_t CountBlock() {
+    std::size_t record_count = 0;
+    if (!reader_.has_columns()) {
+      for (std::size_t row = 0; row < is_excluded_.size(); ++row) {
+        if (is_excluded_[row] != 0 || reader_.entries()[row].tombstone) continue;
+        AddText(reader_.entries()[row].value, 1);
+        ++record_count;
+      }
+      return record_count;
+    }
+    for (FieldList& shape : reader_.view().value_shapes()) {
+      indexes_.resize(std::max(indexes_.size(), shape.rows.size()));
+      std::size_t count = 0;
+      for (std::size_t index = 0; index < shape.rows.size(); ++index) {
+        indexes_[count] = index;
+        count += 1 - is_excluded_[shape.rows[index]];
+      }
+      if (count > 0) CountRows(shape, std::span(indexes_).first(count));
+      record_count += count;
+    }
+    return record_count;
   }
 
   void CountRows(FieldList& shape, std::span<const RowIndex> indexes) {
@@ -161,7 +218,10 @@ class ValueCounter::Tally {
     if (is_new) size_bytes_ += kBytesPerText + text.size();
   }
 
+  Status status_;
   BlockReader reader_;
+  std::vector<std::string_view> newer_keys_;
+  std::vector<std::uint8_t> is_excluded_;
   absl::flat_hash_map<std::string, std::uint64_t> text_counts_;
   std::map<NumberPattern, std::vector<std::uint64_t>> number_counts_;  // Indexed by the number.
   std::size_t size_bytes_ = 0;
@@ -182,21 +242,16 @@ std::unique_ptr<ValueCounter::Tally> ValueCounter::AcquireTally() {
   return tally;
 }
 
-Result<DecodedEntries> ValueCounter::CountRuns(const std::vector<BlockRun>& runs,
-                                               const KeyRange& range,
-                                               const KeyFilter& selects_key) {
-  if (is_full_) return DecodeRuns(runs, range);
-  const Result<DividedBlocks> divided = DivideBlocks(runs, range);
-  if (!divided) return MakeError(divided.error());
-  Result<DecodedEntries> other_records = DecodeRuns(divided->other_runs, range);
-  if (!other_records) return other_records;
+Status ValueCounter::CountRuns(const std::vector<BlockRun>& runs, const KeyRange& range,
+                               const KeyFilter& selects_key) {
+  Result<std::vector<VerifiedRun>> verified = VerifyRuns(runs, range);
+  if (!verified) return verified.error();
   std::unique_ptr<Tally> tally = AcquireTally();
-  for (const BlockHeader& header : divided->isolated)
-    record_count_ += tally->CountBlock(header, selects_key);
+  record_count_ += tally->CountRuns(*verified, selects_key);
   if (tally->IsFull()) is_full_ = true;
   const std::lock_guard lock(mutex_);
   idle_tallies_.push_back(std::move(tally));
-  return other_records;
+  return Status::Ok();
 }
 
 Result<ValueCounter::Totals> ValueCounter::TakeTotals() {

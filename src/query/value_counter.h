@@ -30,10 +30,13 @@ class ValueCounter {
   ValueCounter();
   ~ValueCounter();
 
-  // Like DecodeRuns, but counts the selected records of some blocks instead of returning them.
-  // After an error it has counted nothing.
-  Result<DecodedEntries> CountRuns(const std::vector<BlockRun>& runs, const KeyRange& range,
-                                   const KeyFilter& selects_key);
+  // Counts the selected ones of the records that DecodeRuns would return. After an error it has
+  // counted nothing.
+  Status CountRuns(const std::vector<BlockRun>& runs, const KeyRange& range,
+                   const KeyFilter& selects_key);
+  // It has so many distinct values that the scan should deliver the remaining records, to a
+  // consumer that can enforce limits.
+  bool is_full() const { return is_full_; }
   std::uint64_t record_count() const { return record_count_; }
 
   // Call it once, after the last CountRuns. Fails if a counted block was malformed.

@@ -5,7 +5,10 @@
 namespace rpstore::client {
 
 void DecodeBatch::AddSegment(const ScanSegment& segment) {
-  if (jobs_.empty() || jobs_.back().raw_bytes + segment.raw_bytes > 2 * kMinDecodeChunkBytes) {
+  // Counting a block takes a tenth of the time of decoding it.
+  const std::size_t max_job_bytes =
+      (processing_.counter != nullptr ? 20 : 2) * kMinDecodeChunkBytes;
+  if (jobs_.empty() || jobs_.back().raw_bytes + segment.raw_bytes > max_job_bytes) {
     jobs_.emplace_back();
   }
   jobs_.back().items.push_back({&segment, segment.piece, segment.region});

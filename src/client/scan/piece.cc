@@ -84,9 +84,11 @@ Result<DecodedEntries> ProcessRuns(const std::vector<BlockRun>& runs, const Scan
                                    const KeyRegion& region, const PieceProcessing& processing) {
   if (processing.query != nullptr && !piece.is_evaluated)
     return query::SelectFromRuns(runs, region.range, *processing.query);
-  if (processing.counter != nullptr && region.slots.Covers(piece.region.slots))
-    return processing.counter->CountRuns(runs, region.range, processing.selects_key);
-  return DecodeRuns(runs, region.range);
+  query::ValueCounter* const counter = processing.counter.get();
+  if (counter == nullptr || counter->is_full() || !region.slots.Covers(piece.region.slots))
+    return DecodeRuns(runs, region.range);
+  const Status status = counter->CountRuns(runs, region.range, processing.selects_key);
+  return status.ok() ? Result<DecodedEntries>() : MakeError(status);
 }
 
 }  // namespace

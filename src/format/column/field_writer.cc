@@ -130,6 +130,13 @@ FieldWriter::FieldWriter(std::size_t raw_bytes) : raw_bytes_(raw_bytes) {
   strings_.reserve(raw_bytes / kMinCompressedStringsDivisor);
 }
 
+void FieldWriter::Reset(std::size_t raw_bytes) {
+  raw_bytes_ = raw_bytes;
+  columns_.clear();
+  strings_.clear();
+  prefix_bytes_ = field_count_ = 0;
+}
+
 void FieldWriter::AddPrefix(std::string_view bytes) {
   strings_.append(bytes);
   prefix_bytes_ += bytes.size();

@@ -21,6 +21,8 @@ using Cells = std::span<const std::string_view>;
 class FieldWriter {
  public:
   explicit FieldWriter(std::size_t raw_bytes);
+  // Starts the next block, and keeps the buffers.
+  void Reset(std::size_t raw_bytes);
 
   // Extends the constant prefix of the next field.
   void AddPrefix(std::string_view bytes);
@@ -51,7 +53,7 @@ class FieldWriter {
   void WriteLengths(Cells cells);
   void WriteStrings(Cells cells);
 
-  const std::size_t raw_bytes_;
+  std::size_t raw_bytes_;
   std::string columns_;
   std::string strings_;  // Prefixes, dictionaries, alphabets and text, in field order.
   std::size_t prefix_bytes_ = 0;

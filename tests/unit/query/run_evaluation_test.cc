@@ -112,20 +112,17 @@ TEST(RunEvaluationTest, CountingOnColumnsAgreesWithDecoding) {
     const KeyRange range = DrawRange(random);
     ValueCounter::KeyFilter selects_key;
     if (seed % 2 == 0) selects_key = [](std::string_view key) { return key.back() != '7'; };
-    const auto count_values = [&](const Result<DecodedEntries>& records) {
-      std::map<std::string, std::uint64_t> counts;
-      for (const auto& [key, value] : CopyRecords(records)) {
-        if (!selects_key || selects_key(key)) ++counts[value];
-      }
-      return counts;
-    };
+    std::map<std::string, std::uint64_t> expected;
+    for (const auto& [key, value] : CopyRecords(DecodeRuns(runs, range))) {
+      if (!selects_key || selects_key(key)) ++expected[value];
+    }
     ValueCounter counter;
-    std::map<std::string, std::uint64_t> counts =
-        count_values(counter.CountRuns(runs, range, selects_key));
+    ASSERT_TRUE(counter.CountRuns(runs, range, selects_key).ok());
+    std::map<std::string, std::uint64_t> counts;
     const auto totals = counter.TakeTotals();
     for (std::size_t index = 0; index < totals.value().records.size(); ++index)
       counts[std::string(totals->records[index].value)] += totals->counts[index];
-    ASSERT_EQ(counts, count_values(DecodeRuns(runs, range))) << "seed " << seed;
+    ASSERT_EQ(counts, expected) << "seed " << seed;
     counted_record_count += counter.record_count();
   }
   EXPECT_GT(counted_record_count, 10'000);
