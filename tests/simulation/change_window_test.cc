@@ -8,7 +8,7 @@
 namespace rpstore {
 namespace {
 
-using std::chrono_literals::operator""h;
+using namespace std::chrono_literals;
 
 // Applies one window, and expects that the mirror then equals the store.
 void ExpectExactWindow(ChangeMirror& mirror) {

@@ -29,10 +29,10 @@ void RemovalList::AddRemoval(const Removal& removal, const KeyRange& bounds) {
   Removal clipped{removal.range.Intersect(bounds), removal.time, removal.is_lost};
   if (clipped.range.empty()) return;
   // A gather brings back the copies that its spread has made.
-  const auto same_time = std::ranges::equal_range(removals_, clipped.time, {}, &Removal::time);
-  if (std::ranges::find(same_time, clipped) != same_time.end()) return;
+  if (std::ranges::find(removals_, clipped) != removals_.end()) return;
+  const auto position = std::ranges::upper_bound(removals_, clipped.time, {}, &Removal::time);
   size_bytes_ += GetSizeBytes(clipped);
-  removals_.insert(same_time.end(), std::move(clipped));
+  removals_.insert(position, std::move(clipped));
   while (size_bytes_ > kMaxBytes && JoinOldestPair()) continue;
 }
 
