@@ -23,8 +23,8 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/rpstoreConfigVersion.cmake DESTINATION
 install(DIRECTORY ../include/rpstore TYPE INCLUDE)
 install(DIRECTORY ../docs ../examples TYPE DOC)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
-install(FILES alerts.yml rpstore.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/rpstore)
-install(FILES rpstore.service DESTINATION lib/systemd/system)
+install(FILES alerts.yml gateway.toml rpstore.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/rpstore)
+install(FILES rpstore.service rpstore-gateway.service DESTINATION lib/systemd/system)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "rpstore maintainers")

@@ -1,4 +1,5 @@
-rpstore_add_module(http rpstore_node_context rpstore_transfer rpstore_client)
+rpstore_add_module(http rpstore_node_context rpstore_transfer rpstore_client PkgConfig::zlib
+                   PkgConfig::zstd)
 
 # static_assets.cc embeds these files with the assembler's .incbin directive, which ccache does not
 # track and therefore never caches. Link-time optimization would lose the symbols that they define.

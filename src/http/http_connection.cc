@@ -7,11 +7,12 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
-#include <boost/url/parse.hpp>
 
 #include "base/error.h"
+#include "http/compressed_body.h"
 #include "runtime/address.h"
 #include "runtime/tcp/socket_activity.h"
+#include "runtime/usable_cores.h"
 
 namespace rpstore {
 namespace {
@@ -36,6 +37,9 @@ constexpr std::size_t kTransferStepBytes = 256 << 10;
 constexpr std::chrono::milliseconds kMaxWriteWait{2500};
 // The same if its connection is closed. A caller that only half-closes still awaits the response.
 constexpr std::chrono::milliseconds kMaxClosedWriteWait{250};
+// A smaller body fits into one packet.
+constexpr std::size_t kMinCompressedBodyBytes = 1400;
+constexpr std::size_t kMaxCompressionThreads = 4;
 
 bool IsReadMethod(const http::request_header<>& header) {
   return header.method() == http::verb::get || header.method() == http::verb::head;
@@ -80,33 +84,19 @@ Status ValidateFraming(const http::request_parser<http::string_body>& parser) {
                     method);
 }
 
-// A page can remove neither header. Scripts that borrow a browser's User-Agent lack the second.
-bool IsFromBrowser(const http::request_header<>& header) {
-  return header[http::field::user_agent].starts_with("Mozilla/5") &&
-         header.count(http::field::accept_language) != 0;
+// The dashboard's URLs are relative, so its own must end in a slash.
+HttpResponse MakeDirectoryRedirect(std::string target) {
+  target.insert(std::min(target.find('?'), target.size()), "/");
+  return {.status = 308, .location = std::move(target)};
 }
 
-Status CheckOrigin(const http::request_header<>& header, const std::string& path,
-                   const std::string& server_name) {
-  // These reveal nothing, and a load balancer sends its own name as Host.
-  if (path == "/healthz" || path == "/readyz") return Status::Ok();
-  std::string origin = header[http::field::origin];
-  std::string fetch_site;
-  // A link from another site may open the dashboard, but not the API.
-  if (path.starts_with("/v1/")) {
-    fetch_site = header["Sec-Fetch-Site"];
-    // A browser sends neither of those with a GET of a plain HTTP URL, except on loopback.
-    const auto referer = boost::urls::parse_uri(header[http::field::referer]);
-    if (origin.empty() && fetch_site.empty() && referer) origin = referer->encoded_origin();
-    // A page can suppress its Referer, but another origin's cannot add a header without an Origin.
-    if (origin.empty() && fetch_site.empty() && IsFromBrowser(header) &&
-        header.count("X-Requested-With") == 0) {
-      return {StatusCode::kPermissionDenied,
-              "a browser's request that names no origin is refused; use the dashboard or TLS, or "
-              "send the header X-Requested-With"};
-    }
+asio::thread_pool& GetCompressionThreads(ConnectionContext& context) {
+  if (!context.compression_threads) {
+    // The other half of the cores is for the event loops.
+    context.compression_threads.emplace(
+        std::clamp<std::size_t>(CountUsableCores() / 2, 1, kMaxCompressionThreads));
   }
-  return CheckSameOrigin(header[http::field::host], origin, fetch_site, server_name);
+  return *context.compression_threads;
 }
 
 // Returns `response` if `memory` can cover it, and otherwise its replacement.
@@ -334,7 +324,10 @@ class HttpConnection final : public IdleConnection,
                         .memory = memory_,
                         .stop_token = stop_source_.get_token()};
     Status status = ParseTarget(message.target(), request);
-    if (status.ok()) status = CheckOrigin(message, request.path, context_.server_name);
+    request.path = context_.origin_policy.RemovePathPrefix(request.path);
+    if (status.ok()) status = context_.origin_policy.CheckRequest(message, request.path);
+    if (status.ok() && is_get && request.path.empty())
+      return SendResponse(MakeDirectoryRedirect(message.target()));
     if (status.ok() && !is_get) status = RefuseConditions(message);
     if (status.ok() && !is_get) status = RefuseLateWrite();
     if (status.ok() && request.path.starts_with("/v1/") &&
@@ -372,9 +365,12 @@ class HttpConnection final : public IdleConnection,
     response_ = {};
     response_.result(response.status);
     if (parser_->is_header_done()) response_.version(parser_->get().version());
-    response_.keep_alive(parser_->is_done() && parser_->get().keep_alive());
+    response_.keep_alive(parser_->is_done() && parser_->get().keep_alive() &&
+                         !context_.is_draining);
     response_.set(http::field::content_type, response.content_type);
     if (!response.link.empty()) response_.set(http::field::link, response.link);
+    if (!response.location.empty()) response_.set(http::field::location, response.location);
+    response_.set(http::field::vary, "Accept-Encoding");
     response_.set(http::field::cache_control, "no-store");
     response_.set("X-Content-Type-Options", "nosniff");
     response_.set("Cross-Origin-Resource-Policy", "same-origin");
@@ -386,6 +382,8 @@ class HttpConnection final : public IdleConnection,
     body_parts_ = std::move(response.further_body_parts);
     std::size_t body_bytes = response_.body().size();
     for (const std::string& part : body_parts_) body_bytes += part.size();
+    if (const std::optional<ContentCoding> coding = AdmitCompression(body_bytes))
+      return SendCompressedResponse(*coding);
     response_.content_length(body_bytes);
     if (parser_->get().method() == http::verb::head) ReleaseBody();
     if (response_.body().size() > kTransferStepBytes) {
@@ -395,8 +393,56 @@ class HttpConnection final : public IdleConnection,
     http::async_write(stream_, response_, BindHandler(&HttpConnection::SendBodyParts));
   }
 
+  // Returns the requested coding if it is applicable and its memory could be reserved.
+  std::optional<ContentCoding> AdmitCompression(std::size_t body_bytes) {
+    // HTTP/1.0 has no chunks, without which a truncated body of unknown length looks complete.
+    if (body_bytes < kMinCompressedBodyBytes || !memory_ || !parser_->is_done() ||
+        response_.version() < 11 || parser_->get().method() == http::verb::head) {
+      return std::nullopt;
+    }
+    const auto coding = SelectContentCoding(parser_->get()[http::field::accept_encoding]);
+    const std::size_t size_bytes = body_bytes + CompressedBody::EstimateOverheadBytes(body_bytes);
+    return coding && memory_->TryGrowTo(size_bytes) ? coding : std::nullopt;
+  }
+
+  void SendCompressedResponse(ContentCoding coding) {
+    body_parts_.insert(body_parts_.begin(), std::exchange(response_.body(), {}));
+    compressed_body_ = CompressedBody::Create(coding, std::exchange(body_parts_, {}),
+                                              GetCompressionThreads(context_));
+    response_.set(http::field::content_encoding, GetContentCodingName(coding));
+    response_.chunked(true);
+    StartTransferStep(0);
+    http::async_write_header(stream_, header_serializer_.emplace(response_),
+                             BindHandler(&HttpConnection::CompressNextChunk));
+  }
+
+  // The socket's buffer holds about a chunk, so its transfer overlaps the next compression.
+  void CompressNextChunk(beast::error_code error) {
+    body_parts_.clear();
+    if (error || compressed_body_->IsFinished()) return OnResponseSent(error);
+    // The callback returns its reference to this thread, where the connection must be destroyed.
+    compressed_body_->CompressNextChunk(
+        [reference = std::make_shared<std::shared_ptr<HttpConnection>>(this->shared_from_this()),
+         executor = stream_.get_executor()](std::string chunk) {
+          asio::post(executor, [self = std::move(*reference), chunk = std::move(chunk)]() mutable {
+            self->SendChunk(std::move(chunk));
+          });
+        });
+  }
+
+  void SendChunk(std::string chunk) {
+    body_parts_.push_back(fmt::format("{:x}\r\n", chunk.size()));
+    body_parts_.push_back(std::move(chunk));
+    body_parts_.emplace_back(compressed_body_->IsFinished() ? "\r\n0\r\n\r\n" : "\r\n");
+    WriteBodyParts(&HttpConnection::CompressNextChunk);
+  }
+
   void SendBodyParts(beast::error_code error) {
     if (error || body_parts_.empty()) return OnResponseSent(error);
+    WriteBodyParts(&HttpConnection::OnResponseSent);
+  }
+
+  void WriteBodyParts(void (HttpConnection::*proceed)(beast::error_code)) {
     std::vector<asio::const_buffer> buffers;
     buffers.reserve(body_parts_.size());
     for (const std::string& part : body_parts_) buffers.push_back(asio::buffer(part));
@@ -406,18 +452,19 @@ class HttpConnection final : public IdleConnection,
       RecordTransferProgress(sent_bytes);
       return kTransferStepBytes;
     };
-    asio::async_write(stream_, buffers, get_next_write_bytes,
-                      BindHandler(&HttpConnection::OnResponseSent));
+    asio::async_write(stream_, buffers, get_next_write_bytes, BindHandler(proceed));
   }
 
   void ReleaseBody() {
     std::string().swap(response_.body());
     body_parts_.clear();
+    compressed_body_ = nullptr;
+    header_serializer_.reset();
   }
 
   void OnResponseSent(beast::error_code error) {
     ReleaseBody();
-    if (error) return;
+    if (error || context_.is_draining) return;
     if (response_.keep_alive()) return ReadHeader();
     if (parser_->is_done()) return;
     // To close a socket with unread input resets it, and the peer would lose the response.
@@ -455,6 +502,8 @@ class HttpConnection final : public IdleConnection,
   std::unique_ptr<http::request_parser<http::string_body>> parser_;
   http::response<http::string_body> response_;
   std::vector<std::string> body_parts_;  // Sent after `response_`.
+  std::unique_ptr<CompressedBody> compressed_body_;
+  std::optional<http::response_serializer<http::string_body>> header_serializer_;  // With that.
 };
 
 }  // namespace

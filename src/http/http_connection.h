@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <boost/intrusive/list.hpp>
 
 #include "http/http_server.h"
@@ -26,7 +27,7 @@ using ConnectionList =
 struct ConnectionContext {
   HttpServer::Handler handler;
   MemoryBudget memory_budget;
-  std::string server_name;  // Empty with TLS, which already authenticates the name.
+  OriginPolicy origin_policy;
   std::shared_ptr<const TlsContext> tls;
   std::size_t connection_count = 0;
   // The requests that still run after Close.
@@ -36,6 +37,8 @@ struct ConnectionContext {
   // has waited longest comes first.
   ConnectionList waiting_connections;
   StallDetector stalls;
+  std::optional<boost::asio::thread_pool> compression_threads;  // Started on first use.
+  bool is_draining = false;  // Each connection closes after its current response.
 };
 
 // Serves the requests of `socket` in turn, until it is closed.

@@ -1,7 +1,6 @@
 #include "http/http_message.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
@@ -125,27 +124,6 @@ void AppendQueryParameter(std::string_view name, std::string_view value, std::st
   if (!query.empty()) query += '&';
   query.append(name).append("=").append(
       boost::urls::encode({value.data(), value.size()}, kLiteralCharacters));
-}
-
-Status CheckSameOrigin(const std::string& host, const std::string& origin,
-                       const std::string& fetch_site, const std::string& server_name) {
-  if ((!origin.empty() && !absl::EqualsIgnoreCase(origin, "http://" + host) &&
-       !absl::EqualsIgnoreCase(origin, "https://" + host)) ||
-      fetch_site == "cross-site" || fetch_site == "same-site") {
-    return {StatusCode::kPermissionDenied, "requests from a page of another origin are refused"};
-  }
-  // Every browser sends Host, but an HTTP/1.0 client need not.
-  if (server_name.empty() || host.empty()) return Status::Ok();
-  const auto authority = boost::urls::parse_authority(host);
-  if (authority && (authority->host_type() != boost::urls::host_type::name ||
-                    absl::EqualsIgnoreCase(authority->host(), "localhost") ||
-                    absl::EqualsIgnoreCase(authority->host(), server_name))) {
-    return Status::Ok();
-  }
-  return MakeStatus(
-      StatusCode::kPermissionDenied,
-      "Host header \"{}\" is refused; without TLS it must be an IP address, localhost or {}", host,
-      server_name);
 }
 
 }  // namespace rpstore

@@ -52,6 +52,7 @@ struct HttpResponse {
   // Continues `body`. The allocator reuses small parts, but maps a large string anew each time.
   std::vector<std::string> further_body_parts;
   std::string link;                           // The Link header, unless empty.
+  std::string location;                       // Likewise.
   std::optional<MemoryDemand> memory_demand;  // If set, the other fields are ignored.
 };
 
@@ -77,11 +78,5 @@ Status ParseTarget(const std::string& target, HttpRequest& request);
 Status ExtractListParameters(HttpRequest& request, const std::vector<std::string>& list_names);
 // Appends "name=value" with percent-encoding, after a '&' unless `query` is empty.
 void AppendQueryParameter(std::string_view name, std::string_view value, std::string& query);
-
-// Refuses a request that a web page of another origin may have caused. `host`, `origin` and
-// `fetch_site` are the Host, Origin and Sec-Fetch-Site headers. If `server_name` is not empty,
-// `host` must be empty, that name, localhost or an IP address, which defeats DNS rebinding.
-Status CheckSameOrigin(const std::string& host, const std::string& origin,
-                       const std::string& fetch_site, const std::string& server_name);
 
 }  // namespace rpstore

@@ -1,8 +1,10 @@
 #include "http/http_server.h"
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include <future>
 #include <thread>
 
 #include "base/error.h"
@@ -27,15 +29,17 @@ class TcpHttpServer : public HttpServer {
   ~TcpHttpServer() override {
     io_context_.stop();
     if (thread_.joinable()) thread_.join();
-    context_.handler = nullptr;  // Its pending responders post to `io_context_`.
+    // Both still post to `io_context_`.
+    if (context_.compression_threads) context_.compression_threads->join();
+    context_.handler = nullptr;
   }
 
   Status Listen(const HttpServerOptions& options) {
     const Result<NetworkAddress> address = ParseAddress(options.listen_address);
     if (!address) return address.error();
-    if (options.tls_directory.empty()) {
-      context_.server_name = options.server_name.empty() ? address->host : options.server_name;
-    } else {
+    const std::string& name = options.server_name.empty() ? address->host : options.server_name;
+    context_.origin_policy = {options.tls_directory.empty() ? name : "", options.public_urls};
+    if (!options.tls_directory.empty()) {
       const auto context = TlsContext::Load(options.tls_directory);
       if (!context) return context.error();
       context_.tls = *context;
@@ -54,8 +58,31 @@ class TcpHttpServer : public HttpServer {
     return Status::Ok();
   }
 
+  void Drain(std::chrono::seconds timeout) override {
+    const std::future<void> is_drained = drain_promise_.get_future();
+    asio::post(io_context_, [this] {
+      context_.is_draining = true;
+      acceptor_.close();
+      CloseIdleConnections();
+    });
+    is_drained.wait_for(timeout);
+  }
+
  private:
+  // Repeats until no connection is left.
+  void CloseIdleConnections() {
+    ConnectionList& waiting = context_.waiting_connections;
+    for (auto position = waiting.begin(); position != waiting.end();) {
+      IdleConnection& connection = *position++;
+      if (connection.IsEvictable()) connection.Close();
+    }
+    if (context_.connection_count == 0) return drain_promise_.set_value();
+    drain_timer_.expires_after(std::chrono::milliseconds(20));
+    drain_timer_.async_wait([this](error_code) { CloseIdleConnections(); });
+  }
+
   void AcceptConnection() {
+    if (context_.is_draining) return;
     acceptor_.async_accept([this](error_code error, Tcp::socket socket) {
       if (error) {
         // Usually the descriptor limit, which an immediate retry would spin on.
@@ -95,6 +122,8 @@ class TcpHttpServer : public HttpServer {
   Tcp::acceptor acceptor_{io_context_};
   asio::steady_timer retry_timer_{io_context_};
   asio::steady_timer progress_timer_{io_context_};
+  asio::steady_timer drain_timer_{io_context_};
+  std::promise<void> drain_promise_;
   std::thread thread_;
 };
 

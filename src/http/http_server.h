@@ -5,13 +5,15 @@
 #include <string>
 
 #include "http/http_message.h"
+#include "http/origin_policy.h"
 
 namespace rpstore {
 
 struct HttpServerOptions {
   std::string listen_address;
-  std::string server_name;    // The host name under which clients reach this node.
-  std::string tls_directory;  // Empty for plain HTTP.
+  std::string server_name;  // The host name under which clients reach this node.
+  std::vector<PublicUrl> public_urls;
+  std::string tls_directory;                                 // Empty for plain HTTP.
   std::size_t memory_budget_bytes = std::size_t{512} << 20;  // For request and response bodies.
 };
 
@@ -25,6 +27,9 @@ class HttpServer {
   static Result<std::unique_ptr<HttpServer>> Start(const HttpServerOptions& options,
                                                    Handler handler);
   virtual ~HttpServer() = default;
+
+  // Refuses new connections, and blocks until the running requests are answered or `timeout` ends.
+  virtual void Drain(std::chrono::seconds timeout) = 0;
 };
 
 }  // namespace rpstore

@@ -1,63 +1,104 @@
 #include "http/http_service.h"
 
+#include <prometheus/text_serializer.h>
+
+#include <absl/algorithm/container.h>
+
 #include "base/error.h"
+#include "base/metrics.h"
 #include "http/api.h"
-#include "http/node_monitor.h"
 #include "http/static_assets.h"
-#include "runtime/address.h"
 
 namespace rpstore {
 namespace {
 
-// The shares of the process's memory limit for bodies, and for the replies that they are built
-// from.
-constexpr std::size_t kMemoryLimitPerBodyByte = 4;
-constexpr std::size_t kMemoryLimitPerReplyByte = 32;
+using Clock = std::chrono::steady_clock;
+
+// The client's budget for the replies from which bodies are built.
+constexpr std::size_t kBodyBytesPerReplyByte = 8;
 constexpr std::size_t kMinReadBudgetBytes = std::size_t{8} << 20;
 
 HttpResponse MakeCheckResponse(const Status& status) {
   return status.ok() ? HttpResponse{.body = "{\"code\":\"ok\"}\n"} : MakeErrorResponse(status);
 }
 
-HttpResponse RenderPage(const NodeMonitor& monitor, const HttpRequest& request) {
-  if (request.method == "GET") {
-    if (request.path == "/metrics") return monitor.RenderMetrics();
-    if (request.path == "/healthz") return MakeCheckResponse(monitor.CheckHealth());
-    if (request.path == "/readyz") return MakeCheckResponse(monitor.CheckReadiness());
-    if (std::optional<HttpResponse> asset = FindStaticAsset(request.path)) return std::move(*asset);
+class HttpService {
+ public:
+  HttpService(std::unique_ptr<Client> client, std::shared_ptr<const ServiceMonitor> monitor)
+      : monitor_(std::move(monitor)),
+        handle_api_request_(CreateApiHandler(
+            std::move(client), std::bind_front(&ServiceMonitor::CheckUpgrade, monitor_))) {}
+
+  void HandleRequest(HttpRequest request, Responder respond) {
+    if (!request.path.starts_with("/v1/")) return respond(RenderPage(request));
+    prometheus::Histogram& duration = SelectHistogram(request);
+    handle_api_request_(std::move(request), [this, &duration, start_time = Clock::now(),
+                                             respond = std::move(respond)](HttpResponse response) {
+      if (!response.memory_demand) {
+        duration.Observe(std::chrono::duration<double>(Clock::now() - start_time).count());
+        if (response.status == 429 || response.status >= 500) failure_count_.Increment();
+      }
+      respond(std::move(response));
+    });
   }
-  // Not not_found, which a caller with a wrong base path would read as "the key has no record".
-  return MakeErrorResponse(MakeStatus(StatusCode::kInvalidArgument, "there is no page {} {}",
-                                      request.method, request.path));
-}
+
+ private:
+  prometheus::Histogram& RegisterHistogram(const std::string& kind) {
+    return metrics_.GetLatencyHistogram(
+        "http_request_duration_seconds",
+        "Time from the dispatch of an HTTP request under /v1/ until its response is built.",
+        {{"kind", kind}});
+  }
+
+  prometheus::Histogram& SelectHistogram(const HttpRequest& request) {
+    if (request.method != "GET") return write_duration_;
+    return request.path == "/v1/records" ? scan_duration_ : other_duration_;
+  }
+
+  HttpResponse RenderPage(const HttpRequest& request) const {
+    if (request.method == "GET") {
+      if (request.path == "/metrics") return RenderMetrics();
+      if (request.path == "/healthz") return MakeCheckResponse(monitor_->CheckHealth());
+      if (request.path == "/readyz") return MakeCheckResponse(monitor_->CheckReadiness());
+      if (auto asset = FindStaticAsset(request.path)) return std::move(*asset);
+    }
+    // Not not_found, which a caller with a wrong base path would read as "the key has no record".
+    return MakeErrorResponse(MakeStatus(StatusCode::kInvalidArgument, "there is no page {} {}",
+                                        request.method, request.path));
+  }
+
+  HttpResponse RenderMetrics() const {
+    std::vector<prometheus::MetricFamily> families = monitor_->CollectMetrics();
+    absl::c_move(metrics_.registry().Collect(), std::back_inserter(families));
+    return {.content_type = "text/plain; version=0.0.4",
+            .body = prometheus::TextSerializer().Serialize(families)};
+  }
+
+  const std::shared_ptr<const ServiceMonitor> monitor_;
+  Metrics metrics_;
+  prometheus::Histogram& scan_duration_ = RegisterHistogram("scan");
+  prometheus::Histogram& write_duration_ = RegisterHistogram("write");
+  prometheus::Histogram& other_duration_ = RegisterHistogram("other");
+  prometheus::Counter& failure_count_ = metrics_.GetCounter(
+      "http_failures_total", "HTTP requests under /v1/ that were executed and got 429 or 5xx.");
+  const HttpServer::Handler handle_api_request_;  // Its responders use the members above.
+};
 
 }  // namespace
 
-Result<std::unique_ptr<HttpServer>> StartHttpService(const std::string& listen_address,
-                                                     const std::string& tls_directory,
-                                                     std::size_t memory_limit_bytes,
-                                                     const std::vector<const NodeContext*>& nodes) {
-  const std::string& node_address = nodes.front()->membership.self().peer.address;
-  const Result<NetworkAddress> parsed_address = ParseAddress(node_address);
-  if (!parsed_address) return MakeError(parsed_address.error());
-  const auto io_thread = IoThread::Start({.tls_directory = tls_directory});
+Result<std::unique_ptr<HttpServer>> StartHttpService(
+    HttpServiceOptions options, std::shared_ptr<const ServiceMonitor> monitor) {
+  options.server.memory_budget_bytes = options.body_memory_bytes;
+  options.client.read_budget_bytes =
+      std::max(options.body_memory_bytes / kBodyBytesPerReplyByte, kMinReadBudgetBytes);
+  const auto io_thread = IoThread::Start({.tls_directory = options.server.tls_directory});
   if (!io_thread) return MakeError(io_thread.error());
-  auto client =
-      Client::Open({.seeds = {node_address},
-                    .read_budget_bytes = std::max(memory_limit_bytes / kMemoryLimitPerReplyByte,
-                                                  kMinReadBudgetBytes)},
-                   *io_thread);
+  auto client = Client::Open(std::move(options.client), *io_thread);
   if (!client) return MakeError(client.error());
-  const auto monitor = std::make_shared<NodeMonitor>(nodes);
   return HttpServer::Start(
-      {listen_address, parsed_address->host, tls_directory,
-       memory_limit_bytes / kMemoryLimitPerBodyByte},
-      [handle_api_request = CreateApiHandler(std::move(*client),
-                                             std::bind_front(&NodeMonitor::CheckUpgrade, monitor)),
-       monitor](HttpRequest request, Responder respond) {
-        if (!request.path.starts_with("/v1/")) return respond(RenderPage(*monitor, request));
-        handle_api_request(std::move(request), std::move(respond));
-      });
+      options.server,
+      std::bind_front(&HttpService::HandleRequest,
+                      std::make_shared<HttpService>(std::move(*client), std::move(monitor))));
 }
 
 }  // namespace rpstore

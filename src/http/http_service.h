@@ -1,17 +1,22 @@
 #pragma once
 
-#include <vector>
+#include <memory>
 
 #include "http/http_server.h"
-#include "node_context/node_context.h"
+#include "http/service_monitor.h"
+#include "rpstore/client.h"
 
 namespace rpstore {
 
-// Serves the JSON API, the dashboard, metrics and health checks for the `nodes` of this process.
-// Call it before their event loops run. `memory_limit_bytes` is that of the whole process.
-Result<std::unique_ptr<HttpServer>> StartHttpService(const std::string& listen_address,
-                                                     const std::string& tls_directory,
-                                                     std::size_t memory_limit_bytes,
-                                                     const std::vector<const NodeContext*>& nodes);
+struct HttpServiceOptions {
+  HttpServerOptions server;  // Its TLS directory is also that of `client`.
+  ClientOptions client;      // Of the client that executes the requests.
+  // The part of the process's memory for bodies, which determines both budgets above.
+  std::size_t body_memory_bytes = 0;
+};
+
+// Serves the JSON API, the dashboard, and the metrics and health checks of `monitor`.
+Result<std::unique_ptr<HttpServer>> StartHttpService(HttpServiceOptions options,
+                                                     std::shared_ptr<const ServiceMonitor> monitor);
 
 }  // namespace rpstore

@@ -1,7 +1,5 @@
 #include "http/node_monitor.h"
 
-#include <prometheus/text_serializer.h>
-
 #include <absl/algorithm/container.h>
 
 #include "base/error.h"
@@ -154,7 +152,7 @@ Status NodeMonitor::CheckUpgrade(std::string_view feature) const {
   return status.ok() || has_joined ? status : MakeNotJoinedError();
 }
 
-HttpResponse NodeMonitor::RenderMetrics() const {
+std::vector<prometheus::MetricFamily> NodeMonitor::CollectMetrics() const {
   std::vector<prometheus::MetricFamily> families;
   std::size_t thread_index = 0;
   for (const Sampler& sampler : samplers_) {
@@ -171,8 +169,7 @@ HttpResponse NodeMonitor::RenderMetrics() const {
     }
     ++thread_index;
   }
-  return {.content_type = "text/plain; version=0.0.4",
-          .body = prometheus::TextSerializer().Serialize(families)};
+  return families;
 }
 
 }  // namespace rpstore

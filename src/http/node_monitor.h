@@ -5,28 +5,27 @@
 #include <string_view>
 #include <vector>
 
-#include "http/http_message.h"
 #include "http/message_metrics.h"
 #include "http/ownership_monitor.h"
+#include "http/service_monitor.h"
 #include "node_context/node_context.h"
 
 namespace rpstore {
 
 // The health and metrics of the nodes of one process. Construct it before their event loops run;
 // the const methods are then thread-safe and never wait for a loop.
-class NodeMonitor {
+class NodeMonitor final : public ServiceMonitor {
  public:
   explicit NodeMonitor(const std::vector<const NodeContext*>& nodes);
 
   // Fails if an event loop has stopped running its timers.
-  Status CheckHealth() const;
+  Status CheckHealth() const override;
   // Also fails until the cluster is initialized and every local replica is verified, has caught
   // up and has a leader.
-  Status CheckReadiness() const;
-  // Like CheckUpgradeFinalized, but returns kUnavailable while the cluster version is unknown.
-  Status CheckUpgrade(std::string_view feature) const;
-  // Returns the Prometheus text format, with a "thread" label per event loop.
-  HttpResponse RenderMetrics() const;
+  Status CheckReadiness() const override;
+  Status CheckUpgrade(std::string_view feature) const override;
+  // Each metric has the label "thread", which numbers the event loops.
+  std::vector<prometheus::MetricFamily> CollectMetrics() const override;
 
  private:
   struct Sampler {

@@ -1,5 +1,7 @@
 #include "http/static_assets.h"
 
+#include <algorithm>
+
 // Defines `symbol` as the content of a file in assets/, terminated by a zero byte.
 // NOLINTBEGIN(bugprone-macro-parentheses): `symbol` is a declarator, not an expression.
 #define RP_EMBED_ASSET(symbol, file_name)                                               \
@@ -22,25 +24,40 @@ RP_EMBED_ASSET(kVirtualTableScript, "virtual_table.js");
 RP_EMBED_ASSET(kOpenApiDescription, "openapi.yaml");
 
 namespace rpstore {
+namespace {
+
+struct Asset {
+  std::string_view path;
+  const char* content;
+  const char* content_type = "text/javascript";
+};
+
+constexpr Asset kAssets[] = {{"/", kDashboardHtml, "text/html; charset=utf-8"},
+                             {"/dashboard.css", kDashboardStyle, "text/css"},
+                             {"/openapi.yaml", kOpenApiDescription, "application/yaml"},
+                             {"/cluster_view.js", kClusterViewScript},
+                             {"/csv.js", kCsvScript},
+                             {"/dashboard.js", kDashboardScript},
+                             {"/health.js", kHealthScript},
+                             {"/heat_map.js", kHeatMapScript},
+                             {"/latency.js", kLatencyScript},
+                             {"/page.js", kPageScript},
+                             {"/query.js", kQueryScript},
+                             {"/virtual_table.js", kVirtualTableScript}};
+
+const Asset* FindAsset(std::string_view path) {
+  const Asset* asset = std::ranges::find(kAssets, path, &Asset::path);
+  return asset == std::end(kAssets) ? nullptr : asset;
+}
+
+}  // namespace
+
+bool IsStaticAsset(std::string_view path) { return FindAsset(path) != nullptr; }
 
 std::optional<HttpResponse> FindStaticAsset(std::string_view path) {
-  if (path == "/") return HttpResponse{200, "text/html; charset=utf-8", kDashboardHtml};
-  if (path == "/dashboard.css") return HttpResponse{200, "text/css", kDashboardStyle};
-  if (path == "/openapi.yaml") return HttpResponse{200, "application/yaml", kOpenApiDescription};
-  static constexpr std::pair<std::string_view, const char*> kScripts[] = {
-      {"/cluster_view.js", kClusterViewScript},
-      {"/csv.js", kCsvScript},
-      {"/dashboard.js", kDashboardScript},
-      {"/health.js", kHealthScript},
-      {"/heat_map.js", kHeatMapScript},
-      {"/latency.js", kLatencyScript},
-      {"/page.js", kPageScript},
-      {"/query.js", kQueryScript},
-      {"/virtual_table.js", kVirtualTableScript}};
-  for (const auto& [script_path, script] : kScripts) {
-    if (path == script_path) return HttpResponse{200, "text/javascript", script};
-  }
-  return std::nullopt;
+  const Asset* asset = FindAsset(path);
+  if (asset == nullptr) return std::nullopt;
+  return HttpResponse{200, asset->content_type, asset->content};
 }
 
 }  // namespace rpstore

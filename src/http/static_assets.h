@@ -9,5 +9,6 @@ namespace rpstore {
 
 // Returns the file of the dashboard, or the OpenAPI description, that is served at `path`.
 std::optional<HttpResponse> FindStaticAsset(std::string_view path);
+bool IsStaticAsset(std::string_view path);
 
 }  // namespace rpstore

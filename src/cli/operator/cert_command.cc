@@ -76,8 +76,9 @@ const CommandRegistration kRegistration([](Command& root) {
   issue.AddChoice("--role", &flags->role, {"node", "admin", "writer", "inserter", "reader"},
                   "What the holder may do");
   issue.AddOption("--name", &flags->name, "The holder's name; the default is the role");
-  issue.AddOption("--hosts", &flags->hosts,
-                  "A node's DNS names and IP addresses, for HTTPS; the default is loopback");
+  issue.AddOption(
+      "--hosts", &flags->hosts,
+      "DNS names and IP addresses of a node or a gateway, for HTTPS; a node's default is loopback");
 });
 
 }  // namespace

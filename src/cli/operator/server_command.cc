@@ -1,13 +1,11 @@
 // Runs one node on each event loop. The nodes share a port and a host id, and nothing else.
 
 #include <pthread.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
-#include <csignal>
 #include <cstdlib>
 #include <thread>
 #include <tuple>
@@ -17,12 +15,15 @@
 #include "base/logger.h"
 #include "cli/allocator.h"
 #include "cli/operator/server_flags.h"
+#include "cli/operator/service_options.h"
 #include "http/http_service.h"
+#include "http/node_monitor.h"
 #include "node/node.h"
+#include "runtime/address.h"
 #include "runtime/descriptor_budget.h"
 #include "runtime/event_loop.h"
 #include "runtime/posix_file_system.h"
-#include "runtime/queued_log_sink.h"
+#include "runtime/usable_cores.h"
 
 // Writes the counters of -fprofile-generate, which _Exit skips. Null in all other builds.
 [[gnu::weak]] void DumpProfile() asm("__gcov_dump");
@@ -32,7 +33,7 @@ namespace {
 
 // The packaged unit does not restart a node that exits with it.
 constexpr int kInvalidArgumentExitStatus = 2;
-constexpr std::size_t kMaxQueuedLogBytes = std::size_t{4} << 20;
+constexpr std::size_t kMemoryLimitPerHttpBodyByte = 4;
 
 std::string GetLoopDirectory(const ServerFlags& flags, std::size_t index) {
   return index == 0 ? flags.data_directory
@@ -101,25 +102,9 @@ Status CheckDirectories(const ServerFlags& flags) {
   return Status::Ok();
 }
 
-void ConfigureProcess() {
-  std::signal(SIGPIPE, SIG_IGN);  // A closed log pipe must not stop the node.
-  // Hooks for log rotation and certificate renewal send it. A node needs no signal for either.
-  std::signal(SIGHUP, SIG_IGN);
-  spdlog::logger& logger = GetLogger();
-  spdlog::sink_ptr& sink = logger.sinks().front();
-  sink = std::make_shared<QueuedLogSink>(sink, kMaxQueuedLogBytes);
-  logger.flush_on(spdlog::level::critical);  // The process exits after such a message.
-}
-
 Status WritePidFile(const std::string& path) {
   const auto file = GetPosixFileSystem().OpenFile(path, OpenMode::kCreateOrTruncate);
   return file ? (*file)->Write(0, fmt::format("{}\n", getpid())) : file.error();
-}
-
-std::size_t CountUsableCores() {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof(cores), &cores);
-  return CPU_COUNT(&cores);
 }
 
 // Fencing binds only the survivors. Two removed members of a group could still elect each other,
@@ -219,8 +204,16 @@ class ServerProcess {
     std::vector<const NodeContext*> contexts;
     contexts.reserve(nodes_.size());
     for (const auto& node : nodes_) contexts.push_back(&node->context());
-    auto server = StartHttpService(flags.http_address, flags.tls_directory,
-                                   flags.memory_limit.bytes, contexts);
+    const std::string& node_address = contexts.front()->membership.self().peer.address;
+    // ServerFlags::Resolve has checked both the address and the URLs.
+    auto server = StartHttpService(
+        {.server = {.listen_address = flags.http_address,
+                    .server_name = ParseAddress(node_address).value().host,
+                    .public_urls = ParsePublicUrls(flags.public_urls).value(),
+                    .tls_directory = flags.tls_directory},
+         .client = {.seeds = {node_address}},
+         .body_memory_bytes = flags.memory_limit.bytes / kMemoryLimitPerHttpBodyByte},
+        std::make_shared<NodeMonitor>(contexts));
     if (!server) return server.error();
     http_server_ = std::move(*server);
     return Status::Ok();
@@ -266,7 +259,7 @@ class ServerProcess {
 
 Status RunServer(const ServerFlags& flags) {
   RP_RETURN_IF_ERROR(CheckDirectories(flags));
-  ConfigureProcess();
+  ConfigureServiceProcess();
   ServerProcess server(flags.memory_limit.bytes);
   RP_RETURN_IF_ERROR(server.Start(flags));
   if (!flags.pid_path.empty()) RP_RETURN_IF_ERROR(WritePidFile(flags.pid_path));

@@ -1,7 +1,6 @@
 #include "cli/operator/server_flags.h"
 
 #include <spdlog/spdlog.h>
-#include <toml++/toml.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,7 +8,8 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "cli/connection_flags.h"
-#include "cli/local_path.h"
+#include "cli/operator/service_options.h"
+#include "http/origin_policy.h"
 #include "runtime/address.h"
 #include "runtime/cgroup.h"
 #include "runtime/seed_list.h"
@@ -25,124 +25,41 @@ constexpr std::uint64_t kDefaultMemoryLimitBytes = std::uint64_t{2} << 30;
 constexpr std::uint64_t kOverheadPerThreadBytes = std::uint64_t{128} << 20;
 constexpr std::uint64_t kMinBuffersPerThreadBytes = std::uint64_t{16} << 20;
 
-struct OptionDefinition {
-  std::string name;
-  Command::Target target;
-  std::string help;
-};
-
-std::vector<OptionDefinition> ListOptions(ServerFlags& flags) {
+ConfigurableOptions ListOptions(ServerFlags& flags) {
   return {
-      {"--data-dir", &flags.data_directory, "Directory of this node's data (required)"},
-      {"--listen", &flags.listen_address, "HOST:PORT for clients and other nodes"},
-      {"--join", &flags.join_addresses,
-       "HOST:PORT,... of any nodes, which may include this one. Once the cluster exists, "
-       "ID@HOST:PORT,... as `rpstore status` shows it"},
-      {"--advertise", &flags.advertise_address, "HOST:PORT at which others reach this node"},
-      {"--zone", &flags.zone, "Failure domain; replicas are placed in different zones"},
-      {"--http", &flags.http_address, "HOST:PORT for the HTTP API, metrics and dashboard"},
-      {"--runtime-dir", &flags.runtime_directory, "Directory on tmpfs for the restart witness"},
-      {"--memory-limit", &flags.memory_limit,
-       "Resident memory of the process: at least 256MiB, plus 128MiB for each further thread; 0 "
-       "means 2GiB or, if less, three quarters of the container's limit, but at least that "
-       "minimum"},
-      {"--buffer-memory", &flags.buffer_memory,
-       "Part of --memory-limit for memtables, caches, logs and requests; 0 means as much as the "
-       "limit allows"},
-      {"--threads", &flags.thread_count, "Event loops; use half of the cores, up to 4"},
-      {"--tls-dir", &flags.tls_directory, "Directory from `rpstore cert issue --role node`"},
-      {"--pid-file", &flags.pid_path, "File that receives the process id once the node listens"},
-  };
-}
-
-// Stores a TOML value in an option's target.
-struct TomlAssigner {
-  Status operator()(std::string* target) const { return Assign<std::string>(target, "a string"); }
-  Status operator()(bool* target) const { return Assign<bool>(target, "true or false"); }
-
-  Status operator()(std::uint64_t* target) const {
-    if (value.value_or(std::int64_t{0}) < 0) return MakeTypeError("a positive integer");
-    return Assign<std::int64_t>(target, "an integer");
-  }
-
-  Status operator()(ByteSize* target) const {
-    if (value.is_integer()) return (*this)(&target->bytes);
-    const Result<std::uint64_t> size = ParseSize(value.value_or(std::string()));
-    if (size) target->bytes = *size;
-    return size ? Status::Ok() : size.error();
-  }
-
-  Status operator()(std::vector<std::string>* target) const {
-    if (!value.is_array()) return MakeTypeError("an array of strings");
-    for (const toml::node& element : *value.as_array()) {
-      RP_RETURN_IF_ERROR(TomlAssigner{element}(&target->emplace_back()));
-    }
-    return Status::Ok();
-  }
-
-  Status operator()(const void* /*target*/) const { return MakeTypeError("no such key"); }
-
-  template <typename TomlType, typename Target>
-  Status Assign(Target* target, const char* expected) const {
-    const std::optional<TomlType> parsed = value.value_exact<TomlType>();
-    if (parsed) *target = *parsed;
-    return parsed ? Status::Ok() : MakeTypeError(expected);
-  }
-
-  static Status MakeTypeError(const char* expected) {
-    return MakeStatus(StatusCode::kInvalidArgument, "expected {}", expected);
-  }
-
-  const toml::node& value;
-};
-
-Status AssignOption(ServerFlags& flags, const std::string& name, const toml::node& value) {
-  if (value.value_exact<std::string>() == "" || (value.is_array() && value.as_array()->empty())) {
-    return {StatusCode::kInvalidArgument, "the value is empty; omit the key to use its default"};
-  }
-  RP_RETURN_IF_ERROR(RefuseUrlAsPath(name, value.value_or(std::string())));
-  if (name == "--insecure") return TomlAssigner{value}(&flags.insecure);
-  if (name == "--no-membership-lease") return TomlAssigner{value}(&flags.no_membership_lease);
-  for (const OptionDefinition& option : ListOptions(flags)) {
-    if (option.name == name) return std::visit(TomlAssigner{value}, option.target);
-  }
-  return {StatusCode::kInvalidArgument, "unknown key; `rpstore server --help` lists the options"};
-}
-
-Status ReadConfigurationFile(const Command& command, ServerFlags& flags) {
-  toml::table table;
-  try {
-    table = toml::parse_file(flags.config_path);
-  } catch (const toml::parse_error& error) {
-    return MakeStatus(StatusCode::kInvalidArgument, "{}:{}: {}", flags.config_path,
-                      error.source().begin.line, error.description());
-  }
-  for (const auto& [key, value] : table) {
-    const std::string name = fmt::format("--{}", key.str());
-    ServerFlags validated;
-    RP_RETURN_IF_ERROR(AssignOption(validated, name, value)
-                           .AddContext(fmt::format("{}:{}: {}", flags.config_path,
-                                                   key.source().begin.line, key.str())));
-    if (!command.HasOption(name)) RP_RETURN_IF_ERROR(AssignOption(flags, name, value));
-  }
-  return Status::Ok();
-}
-
-Status ValidateListener(const ServerFlags& flags, const char* option, const std::string& text) {
-  const Result<NetworkAddress> address = ParseAddress(text);
-  if (!address) return address.error().AddContext(option);
-  if (address->IsLoopback() || flags.insecure || !flags.tls_directory.empty()) return Status::Ok();
-  return MakeStatus(StatusCode::kInvalidArgument,
-                    "{} {} is reachable from other machines: give --tls-dir, or --insecure to let "
-                    "anyone who can connect read and change all data",
-                    option, text);
+      "server",
+      {{"--data-dir", &flags.data_directory, "Directory of this node's data (required)"},
+       {"--listen", &flags.listen_address, "HOST:PORT for clients and other nodes"},
+       {"--join", &flags.join_addresses,
+        "HOST:PORT,... of any nodes, which may include this one. Once the cluster exists, "
+        "ID@HOST:PORT,... as `rpstore status` shows it"},
+       {"--advertise", &flags.advertise_address, "HOST:PORT at which others reach this node"},
+       {"--zone", &flags.zone, "Failure domain; replicas are placed in different zones"},
+       {"--http", &flags.http_address, "HOST:PORT for the HTTP API, metrics and dashboard"},
+       {"--public-urls", &flags.public_urls, kPublicUrlsHelp},
+       {"--runtime-dir", &flags.runtime_directory, "Directory on tmpfs for the restart witness"},
+       {"--memory-limit", &flags.memory_limit,
+        "Resident memory of the process: at least 256MiB, plus 128MiB for each further thread; 0 "
+        "means 2GiB or, if less, three quarters of the container's limit, but at least that "
+        "minimum"},
+       {"--buffer-memory", &flags.buffer_memory,
+        "Part of --memory-limit for memtables, caches, logs and requests; 0 means as much as the "
+        "limit allows"},
+       {"--threads", &flags.thread_count, "Event loops; use half of the cores, up to 4"},
+       {"--tls-dir", &flags.tls_directory, "Directory from `rpstore cert issue --role node`"},
+       {"--pid-file", &flags.pid_path, "File that receives the process id once the node listens"}},
+      {{"--insecure", &flags.insecure, "Allow plain TCP on an address other than loopback"},
+       {"--no-membership-lease", &flags.no_membership_lease,
+        "Keep serving in a small minority of hosts, even after a forced recovery elsewhere"}}};
 }
 
 Status ValidateAddresses(const ServerFlags& flags) {
-  RP_RETURN_IF_ERROR(ValidateListener(flags, "--listen", flags.listen_address));
+  const bool may_be_public = flags.insecure || !flags.tls_directory.empty();
+  RP_RETURN_IF_ERROR(ValidateListenAddress("--listen", flags.listen_address, may_be_public));
   if (!flags.http_address.empty()) {
-    RP_RETURN_IF_ERROR(ValidateListener(flags, "--http", flags.http_address));
+    RP_RETURN_IF_ERROR(ValidateListenAddress("--http", flags.http_address, may_be_public));
   }
+  if (const auto urls = ParsePublicUrls(flags.public_urls); !urls) return urls.error();
   const Result<SeedList> seeds = ParseSeedList(flags.join_addresses);
   if (!seeds) return seeds.error().AddContext("--join");
   const Result<NetworkAddress> advertised = ParseAddress(flags.advertise_address);
@@ -206,19 +123,14 @@ ServerFlags::ServerFlags()
       listen_address(fmt::format("127.0.0.1:{}", kDefaultPort)) {}
 
 void ServerFlags::AddTo(Command& command) {
-  for (const auto& [name, target, help] : ListOptions(*this)) command.AddOption(name, target, help);
-  command.AddFlag("--insecure", &insecure, "Allow plain TCP on an address other than loopback");
-  command.AddFlag(
-      "--no-membership-lease", &no_membership_lease,
-      "Keep serving in a small minority of hosts, even after a forced recovery elsewhere");
+  ListOptions(*this).AddTo(command, &config_path);
   command.AddFlag(
       "--rebuild-inventory", &rebuild_inventory,
       "Confirm that no file of --data-dir was moved; only for a start that asks for it");
-  command.AddOption("--config", &config_path, "TOML file of these options; flags take precedence");
 }
 
 Status ServerFlags::Resolve(const Command& command) {
-  if (!config_path.empty()) RP_RETURN_IF_ERROR(ReadConfigurationFile(command, *this));
+  if (!config_path.empty()) RP_RETURN_IF_ERROR(ListOptions(*this).ReadFile(config_path, command));
   if (advertise_address.empty()) advertise_address = listen_address;
   if (data_directory.empty()) return {StatusCode::kInvalidArgument, "--data-dir is required"};
   if (thread_count < 1 || thread_count > kMaxThreads) {

@@ -25,6 +25,7 @@ struct ServerFlags {
   std::vector<std::string> join_addresses;
   std::string zone;
   std::string http_address;
+  std::vector<std::string> public_urls;
   ByteSize memory_limit{};   // Resolve replaces 0 by the default.
   ByteSize buffer_memory{};  // Likewise.
   std::uint64_t thread_count = 1;

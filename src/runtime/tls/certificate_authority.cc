@@ -165,12 +165,13 @@ Status IssueCertificate(const std::string& authority_directory, const Certificat
   }
   const Attributes subject = {{NID_organizationalUnitName, std::string(GetRoleName(request.role))},
                               {NID_commonName, request.name}};
-  Attributes extensions = {
-      {NID_basic_constraints, "critical,CA:FALSE"},
-      {NID_key_usage, "critical,digitalSignature"},
-      {NID_ext_key_usage, request.role == Role::kNode ? "serverAuth,clientAuth" : "clientAuth"},
-      {NID_subject_key_identifier, "hash"},
-      {NID_authority_key_identifier, "keyid"}};
+  // A gateway has hosts and a client's role. Its key cannot pose as a node, whose role is checked.
+  const bool is_server = request.role == Role::kNode || !request.hosts.empty();
+  Attributes extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                           {NID_key_usage, "critical,digitalSignature"},
+                           {NID_ext_key_usage, is_server ? "serverAuth,clientAuth" : "clientAuth"},
+                           {NID_subject_key_identifier, "hash"},
+                           {NID_authority_key_identifier, "keyid"}};
   std::vector<std::string> names = request.hosts;
   for (std::string& name : names) name = FormatAlternativeName(name);
   if (!names.empty()) {

@@ -1,0 +1,91 @@
+#include "http/gateway_monitor.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "base/logger.h"
+#include "base/metrics.h"
+#include "base/upgrade.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::chrono::seconds kProbeInterval{1};
+// Only `status` reports the version. It asks every node, but is needed only during an upgrade.
+constexpr std::chrono::seconds kVersionCheckInterval{10};
+
+// Returns "" if `json` has no such member.
+std::string GetStringMember(const std::string& json, const char* name) {
+  const auto object = nlohmann::json::parse(json, nullptr, /*allow_exceptions=*/false);
+  return object.contains(name) && object[name].is_string() ? object[name].get<std::string>() : "";
+}
+
+}  // namespace
+
+GatewayMonitor::GatewayMonitor(std::unique_ptr<Client> client,
+                               std::shared_ptr<const TlsContext> tls)
+    : client_(std::move(client)),
+      tls_(std::move(tls)),
+      thread_([this](const std::stop_token& stop_token) { RunProbes(stop_token); }) {}
+
+void GatewayMonitor::RunProbes(const std::stop_token& stop_token) {
+  std::condition_variable_any stop_condition;
+  std::optional<bool> was_ready;
+  while (!stop_token.stop_requested()) {
+    Status status = ProbeCluster();
+    if (status.ok()) RefreshClusterVersion();
+    if (std::exchange(was_ready, status.ok()) != status.ok()) {
+      status.ok() ? GetLogger().info("the cluster is reachable")
+                  : GetLogger().warn("not ready: {}", status.message());
+    }
+    std::unique_lock lock(mutex_);
+    readiness_ = std::move(status);
+    stop_condition.wait_for(lock, stop_token, kProbeInterval, [] { return false; });
+  }
+}
+
+Status GatewayMonitor::ProbeCluster() {
+  const Result<std::string> reply = client_->Administer("ping", "{}");
+  if (!reply) return {StatusCode::kUnavailable, reply.error().message()};
+  if (GetStringMember(*reply, "cluster_id").find_first_not_of('0') != std::string::npos)
+    return Status::Ok();
+  return {StatusCode::kUnavailable, "the cluster is not initialized: run `rpstore init`"};
+}
+
+// Compatibility with 0.6.0: its nodes report no cluster version.
+void GatewayMonitor::RefreshClusterVersion() {
+  const auto now = std::chrono::steady_clock::now();
+  if (cluster_version_ == kLatestClusterVersion || now < next_version_check_time_) return;
+  const Result<std::string> status = client_->Administer("status", "{}");
+  if (!status) return;
+  next_version_check_time_ = now + kVersionCheckInterval;
+  const std::string name = GetStringMember(*status, "cluster_version");
+  const bool is_previous =
+      name.empty() || name == GetClusterVersionName(ClusterVersion::kRelease06);
+  const std::lock_guard lock(mutex_);
+  cluster_version_ = is_previous ? ClusterVersion::kRelease06 : kLatestClusterVersion;
+}
+
+Status GatewayMonitor::CheckReadiness() const {
+  const std::lock_guard lock(mutex_);
+  return readiness_;
+}
+
+Status GatewayMonitor::CheckUpgrade(std::string_view feature) const {
+  const std::lock_guard lock(mutex_);
+  if (cluster_version_) return CheckUpgradeFinalized(*cluster_version_, feature);
+  return {StatusCode::kUnavailable, "the gateway has not learned the cluster version yet"};
+}
+
+std::vector<prometheus::MetricFamily> GatewayMonitor::CollectMetrics() const {
+  Metrics metrics;
+  metrics.GetGauge("gateway_ready", "1 if the cluster has answered this gateway's latest probe.")
+      .Set(CheckReadiness().ok() ? 1 : 0);
+  metrics
+      .GetGauge("certificate_expiry_timestamp_seconds",
+                "When this gateway's certificate or its authority expires. 0 without TLS.")
+      .Set(tls_ ? static_cast<double>(tls_->GetExpiryTime().time_since_epoch().count()) : 0);
+  return metrics.registry().Collect();
+}
+
+}  // namespace rpstore

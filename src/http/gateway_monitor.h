@@ -1,0 +1,43 @@
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "base/cluster_version.h"
+#include "http/service_monitor.h"
+#include "rpstore/client.h"
+#include "runtime/tls/tls_context.h"
+
+namespace rpstore {
+
+// The health of a gateway. It is no member of the cluster, so a thread probes that as a client.
+class GatewayMonitor final : public ServiceMonitor {
+ public:
+  // `tls` is null without TLS.
+  GatewayMonitor(std::unique_ptr<Client> client, std::shared_ptr<const TlsContext> tls);
+
+  Status CheckHealth() const override { return Status::Ok(); }
+  // Fails unless a node of an initialized cluster has answered the latest probe. An unavailable
+  // range is no reason, since it would remove every gateway from the load balancer.
+  Status CheckReadiness() const override;
+  Status CheckUpgrade(std::string_view feature) const override;
+  std::vector<prometheus::MetricFamily> CollectMetrics() const override;
+
+ private:
+  void RunProbes(const std::stop_token& stop_token);
+  Status ProbeCluster();
+  void RefreshClusterVersion();
+
+  const std::unique_ptr<Client> client_;
+  const std::shared_ptr<const TlsContext> tls_;
+  mutable std::mutex mutex_;  // Guards the next two members, which only `thread_` writes.
+  Status readiness_{StatusCode::kUnavailable, "the gateway has not reached the cluster yet"};
+  std::optional<ClusterVersion> cluster_version_;
+  std::chrono::steady_clock::time_point next_version_check_time_;
+  std::jthread thread_;
+};
+
+}  // namespace rpstore
