@@ -20,6 +20,12 @@ RP_EMBED_ASSET(kHeatMapScript, "heat_map.js");
 RP_EMBED_ASSET(kLatencyScript, "latency.js");
 RP_EMBED_ASSET(kPageScript, "page.js");
 RP_EMBED_ASSET(kQueryScript, "query.js");
+RP_EMBED_ASSET(kCountChartScript, "count_chart.js");
+RP_EMBED_ASSET(kLiveRouteScript, "live_route.js");
+RP_EMBED_ASSET(kQueryFormScript, "query_form.js");
+RP_EMBED_ASSET(kRecordSetScript, "record_set.js");
+RP_EMBED_ASSET(kResultViewScript, "result_view.js");
+RP_EMBED_ASSET(kTimesScript, "times.js");
 RP_EMBED_ASSET(kVirtualTableScript, "virtual_table.js");
 RP_EMBED_ASSET(kOpenApiDescription, "openapi.yaml");
 
@@ -43,6 +49,12 @@ constexpr Asset kAssets[] = {{"/", kDashboardHtml, "text/html; charset=utf-8"},
                              {"/latency.js", kLatencyScript},
                              {"/page.js", kPageScript},
                              {"/query.js", kQueryScript},
+                             {"/count_chart.js", kCountChartScript},
+                             {"/live_route.js", kLiveRouteScript},
+                             {"/query_form.js", kQueryFormScript},
+                             {"/record_set.js", kRecordSetScript},
+                             {"/result_view.js", kResultViewScript},
+                             {"/times.js", kTimesScript},
                              {"/virtual_table.js", kVirtualTableScript}};
 
 const Asset* FindAsset(std::string_view path) {

@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import random
+import re
 import subprocess
 from contextlib import contextmanager
 from datetime import datetime, timedelta
@@ -15,8 +16,10 @@ import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
+from gateway import run_gateway
 from harness import run_rpstore, wait_until
 from record_files import import_records, make_records
 
@@ -27,7 +30,8 @@ def run_browser(home_directory, preferences=()):
     for argument in ["--headless", "--disable-gpu", "--disable-background-networking",
                      "--disable-component-update", "--disable-sync", "--no-first-run",
                      "--window-size=1280,900",
-                     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"]:
+                     "--host-resolver-rules=MAP scans.example 127.0.0.1, MAP * ~NOTFOUND, "
+                     "EXCLUDE 127.*"]:
         options.add_argument(argument)
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
@@ -63,6 +67,13 @@ def submit_query(browser, **fields):
     browser.find_element(By.CSS_SELECTOR, "#query button").click()
 
 
+def has_hatched_bar(browser):
+    return browser.execute_script("""
+        const canvas = document.getElementById("heat-map");
+        const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, 1);
+        return new Uint32Array(data.buffer).includes(0xff30231b);""")
+
+
 def test_dashboard_shows_records_as_text_and_reports_failures(start_cluster, browser):
     cluster = start_cluster(http=True)
     markup = "<img src=x><b>bold</b>"
@@ -74,6 +85,7 @@ def test_dashboard_shows_records_as_text_and_reports_failures(start_cluster, bro
     wait_for_text(browser, "summary", "Cluster version\n0.7")
     wait_for_text(browser, "heat-map-detail", "Buckets: 1")
     wait_for_text(browser, "latency", "WAL sync")
+    assert not has_hatched_bar(browser)
 
     submit_query(browser, route="R17 ")
     wait_for_text(browser, "records", markup)
@@ -93,6 +105,8 @@ def test_dashboard_shows_records_as_text_and_reports_failures(start_cluster, bro
     wait_for_text(browser, "health", "1 key range is unavailable")
     wait_for_text(browser, "unavailable", "[start, end)")
     wait_for_text(browser, "nodes", "down\tunknown")
+    wait_for_text(browser, "heat-map-detail", "Unavailable ranges: 1")
+    assert has_hatched_bar(browser)
     submit_query(browser)
     wait_for_text(browser, "query-status", "cannot be reached")
     assert get_text(browser, "records") == ""
@@ -196,16 +210,23 @@ def test_download_does_not_depend_on_the_cluster(start_cluster, browser, tmp_pat
     assert get_text(browser, "query-status") == "1 record."
 
 
-def test_cells_show_their_whole_text_or_mark_the_cut(shared_cluster, browser):
-    values = ["配達完了配達完了", "a  b\nc", "x" * 2001]
+def test_cells_show_their_whole_text_or_open_in_full(shared_cluster, browser):
+    values = ["配達完了配達完了", "تم تسليم الطرد بنجاح", "Ծանրոցը առաքվել է ՄՄՄՄ", "﷽﷽﷽", "a  b\nc"]
+    long_text = "<b>荷物</b>\n" * 1000
     import_records(shared_cluster, [
-        {"key": f"wide/{index}", "value": json.dumps({"a": text, "b": values[2]})}
-        for index, text in enumerate(values[:2])])
-    open_query(browser, shared_cluster, "prefix=wide/", "2 records")
-    assert list_cells(browser, 1) == [values[0], "a  b\u240ac"]
-    assert list_cells(browser, 1, "title") == values[:2]
+        {"key": f"wide/{index}", "value": json.dumps({"a": text, "b": long_text})}
+        for index, text in enumerate(values)])
+    open_query(browser, shared_cluster, "prefix=wide/", "5 records")
+    assert list_cells(browser, 1) == [*values[:-1], "a  b\u240ac"]
     assert list_cells(browser, 1, "scrollWidth") == list_cells(browser, 1, "clientWidth")
-    assert "cut" in list_cells(browser, 2, "title")[0]
+    cut_cells = browser.find_elements(By.CSS_SELECTOR, "#records .cut")
+    assert len(cut_cells) == len(values) + 1
+    cut_cells[0].click()
+    assert get_text(browser, "cell-text") == long_text
+    assert not browser.find_elements(By.CSS_SELECTOR, "#cell b")
+    browser.find_element(By.CSS_SELECTOR, "#cell button").click()
+    cut_cells[-2].send_keys(Keys.ENTER)
+    assert browser.find_element(By.ID, "cell-text").text == values[-1]
 
 
 def test_repeated_hour_keeps_its_offsets(shared_cluster, browser):
@@ -321,3 +342,162 @@ def test_lost_range_comes_first_among_200_nodes(start_cluster, browser):
     assert browser.find_element(By.ID, "unavailable").location["y"] < 400
     first_rows = get_text(browser, "nodes").splitlines()[1:4]
     assert {row.split()[0] for row in first_rows} == {node.address for node in replicas}
+    wait_until(lambda: has_hatched_bar(browser), "the range without a listed bucket is marked")
+
+
+def make_scan(route, second, **members):
+    time = datetime(2027, 1, 8, 6) + timedelta(seconds=second)
+    return {"key": f"{route}/{time:%FT%T.%f}Z/P{second}", "value": json.dumps(members)}
+
+
+def list_properties(browser, selector, property_name="textContent"):
+    return browser.execute_script(
+        "return [...document.querySelectorAll(arguments[0])].map((item) => item[arguments[1]])",
+        selector, property_name)
+
+
+def select_text(browser, selector):
+    browser.execute_script(
+        "getSelection().selectAllChildren(document.querySelector(arguments[0]))", selector)
+
+
+def get_selected_text(browser):
+    return browser.execute_script("return getSelection().toString().trim()")
+
+
+def test_filters_columns_and_chart_survive_a_reload(shared_cluster, browser, tmp_path):
+    import_records(shared_cluster, [
+        make_scan("chart", 60 * minute, event=["loaded", "damaged", "lost"][minute % 3],
+                  grams=minute, **{"a,<i>": "x"}) for minute in range(180)])
+    open_query(browser, shared_cluster, "time_zone=Asia/Kolkata", "Enter a route")
+    submit_query(browser, route="chart", where="event")
+    wait_for_text(browser, "query-status", "is not a column, one of")
+    submit_query(browser, where="event=damaged,lost")
+    browser.find_elements(By.NAME, "where")[1].send_keys("grams>=30")
+    submit_query(browser, limit="3")
+    wait_for_text(browser, "query-status", "The first 3 of 100 matching records")
+    assert re.fullmatch(r"Read at [\d-]{10} [\d:]{8} \(Asia/Kolkata\)\.",
+                        get_text(browser, "read-time"))
+    wait_for_text(browser, "chart-detail", "Total: 100. Each bar is 5m")
+    Select(browser.find_element(By.NAME, "interval")).select_by_value("1h")
+    for name in "route", "time", "event", "a,<i>":
+        browser.find_element(By.CSS_SELECTOR, f'#column-choices [value="{name}"]').click()
+    for _ in range(2):
+        wait_for_text(browser, "chart-detail", "Each bar is 1h")
+        assert list_properties(browser, "#chart-bars > div", "title") == [
+            "2027-01-08 12:00:00: 40", "2027-01-08 13:00:00: 40", "2027-01-08 14:00:00: 20"]
+        assert get_text(browser, "records").split() == [
+            "id", "grams", "P1860", "31", "P1920", "32", "P2040", "34"]
+        browser.refresh()
+    wait_for_text(browser, "records", "P1860")
+    browser.find_element(By.ID, "download").click()
+    path = tmp_path / "Downloads/chart.csv"
+    wait_until(lambda: path.exists() and path.stat().st_size, "the download is complete")
+    assert path.read_text(encoding="utf-8-sig") == "id,grams\nP1860,31\nP1920,32\nP2040,34\n"
+    browser.find_element(By.ID, "all-columns").click()
+    wait_for_text(browser, "records", "damaged")
+    browser.find_element(By.CSS_SELECTOR, '#column-choices [value="id"]').click()
+    browser.refresh()
+    wait_for_text(browser, "records", "a,<i>")
+    assert list_cells(browser, 4) == ["x"] * 3
+    assert not browser.find_elements(By.CSS_SELECTOR, "main i")
+
+
+def test_live_view_follows_late_changed_and_erased_records(start_cluster, browser):
+    cluster = start_cluster(http=True)
+    route = "Köln"
+    import_records(cluster, [make_scan(route, second, event="damaged") for second in (10, 20, 30)])
+    open_query(browser, cluster, f"route={route}&since=2027-01-08&time_zone=Europe/Oslo&live=true"
+               "&where=event!=loaded", "3 matching records")
+    select_text(browser, "#records tbody tr:nth-child(3) td:nth-child(3)")
+
+    def put_scan(second, **members):
+        cluster.run_command("put", *make_scan(route, second, **members).values())
+
+    def wait_for_ids(*expected_ids):
+        wait_until(lambda: list_cells(browser, 2) == list(expected_ids), f"{expected_ids} is shown")
+
+    put_scan(5, event="lost", note="<b>late</b>")
+    put_scan(40, event="lost")
+    put_scan(50, event="loaded")
+    cluster.run_command("put", f"{route}/2027-01-08x", "no time")
+    wait_for_ids("P40", "P30", "P20", "P10", "P5")
+    assert list_cells(browser, 4) == ["", "", "", "", "<b>late</b>"]
+    put_scan(30, event="loaded")
+    cluster.run_command("erase", make_scan(route, 10)["key"])
+    wait_for_ids("P40", "P20", "P5")
+    assert get_selected_text(browser) == "P20"
+    wait_for_text(browser, "chart-detail", "Total: 3.")
+
+    cluster.nodes[0].kill()
+    wait_for_text(browser, "read-time", "Not current")
+    cluster.run_command("erase-range", "--route", route, "--since", "2027-01-08T06:00:15Z", "--yes")
+    put_scan(25, event="lost")
+    cluster.nodes[0].start()
+    wait_for_ids("P25", "P5")
+    wait_for_text(browser, "read-time", "Live")
+
+
+def test_live_view_equals_a_scan_after_random_writes(shared_cluster, browser):
+    generator = random.Random(1)
+    events = {second: "lost" for second in range(0, 6000, 2)}
+    import_records(shared_cluster, [make_scan("mirror", second, event="lost") for second in events])
+    open_query(browser, shared_cluster, "time_zone=UTC", "Enter a route")
+    browser.execute_script("""
+        const { LiveRoute } = await import("./live_route.js");
+        window.live = new LiveRoute({ route: "mirror", since: "2027-01-08", time_zone: "Asia/Tokyo" },
+                                    ["event=lost"], ["id"]);""")
+    for _ in range(10):
+        assert browser.execute_script("""
+            while (!(await live.readPage()).isComplete);
+            return live.rows.map((row) => row.cells[0]);""") == [
+                f"P{second}" for second, event in sorted(events.items()) if event == "lost"]
+        first = generator.randrange(6000)
+        end = first + generator.choice([1, 30, 600])
+        shared_cluster.run_command("erase-range", "--from", make_scan("mirror", first)["key"],
+                                   "--to", make_scan("mirror", end)["key"], "--yes")
+        events = {second: event for second, event in events.items() if not first <= second < end}
+        writes = {second: generator.choice(["lost", "loaded"])
+                  for second in generator.sample(range(6000), generator.choice([1, 4, 200]))}
+        lines = [json.dumps(make_scan("mirror", second, event=event))
+                 for second, event in writes.items()]
+        shared_cluster.run_command("import", "-", "--overwrite", input_text="\n".join(lines))
+        events |= writes
+
+
+def test_refresh_keeps_selected_text(shared_cluster, browser):
+    open_query(browser, shared_cluster, "time_zone=UTC", "Enter a route")
+    wait_for_text(browser, "health", "Healthy")
+    select_text(browser, "#nodes tr:nth-child(2) td")
+    address = get_selected_text(browser)
+    assert address in [node.address for node in shared_cluster.nodes]
+    browser.execute_script("""
+        const { renderCluster } = await import("./cluster_view.js");
+        const status = await (await fetch("v1/status")).json();
+        status.nodes.reverse();
+        renderCluster(status);""")
+    assert get_selected_text(browser) == address
+
+
+def test_tables_stay_readable_on_a_phone(shared_cluster, browser):
+    import_records(shared_cluster, [make_scan("phone", 0, note="word " * 50)])
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": False})
+    open_query(browser, shared_cluster, "route=phone", "1 record")
+    wait_for_text(browser, "nodes", shared_cluster.nodes[0].address)
+    wait_for_text(browser, "chart-detail", "Total: 1.")
+    assert list_properties(browser, "html", "scrollWidth")[0] <= 390
+    assert max(list_properties(browser, "#nodes tr, #records tr", "offsetHeight")) < 30
+
+
+def test_gateway_serves_the_dashboard_under_a_name_and_a_prefix(shared_cluster, browser, tmp_path):
+    import_records(shared_cluster, [make_scan("public", second) for second in range(100)])
+    with run_gateway(tmp_path, shared_cluster.seeds,
+                     "--public-urls", "http://scans.example/board") as gateway:
+        port = gateway.http_address.partition(":")[2]
+        browser.get(f"http://scans.example:{port}/board?route=public")
+        wait_for_text(browser, "query-status", "100 records")
+        wait_for_text(browser, "health", "Healthy")
+        wait_for_text(browser, "latency", "HTTP scan")
+        assert "WAL sync" not in get_text(browser, "latency")
+        assert not browser.get_log("browser")

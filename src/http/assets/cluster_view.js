@@ -1,7 +1,8 @@
 // Renders a result of /v1/status.
 
 import {
-  createElement, formatBytes, formatCount, formatField, formatRange, getElement, renderTable, sumValues,
+  createElement, formatBytes, formatCount, formatField, formatRange, getElement, reconcileItems, renderTable,
+  setText, sumValues,
 } from "./page.js";
 
 const MAX_GROUP_ROWS = 200;
@@ -13,7 +14,7 @@ const formatRegion = (range) => formatRange(range, range) + (range.slots ? `, sl
 function renderSummary(status) {
   const isComplete = !status.groups_unavailable && !status.unavailable_ranges.length;
   const formatTotal = (name) => (isComplete ? formatCount(status[name]) : UNKNOWN);
-  getElement("summary").replaceChildren(...Object.entries({
+  const figures = Object.entries({
     "Nodes up": `${status.nodes_up} / ${status.nodes.length}`,
     // Compatibility with 0.6.0: such a node reports no cluster version.
     "Cluster version": status.cluster_version ?? "0.6",
@@ -24,14 +25,17 @@ function renderSummary(status) {
     "Handoffs": formatTotal("handoffs"),
     "Writes/s": formatCount(status.writes_per_second),
     "Data, all replicas": (status.nodes_down ? "≥ " : "") + formatBytes(sumValues(status.nodes, "data_bytes")),
-  }).map(([name, value]) => createElement("div", {}, [
-    createElement("dt", { textContent: name }), createElement("dd", { textContent: value })])));
+  });
+  reconcileItems(getElement("summary"), figures, ([name]) => name,
+    ([name]) => createElement("div", {}, [createElement("dt", { textContent: name }), createElement("dd", {})]),
+    (element, [, value]) => setText(element.lastChild, value));
 }
 
 function renderProblems(status) {
   getElement("problem-section").hidden = !status.problems.length;
-  getElement("problems").replaceChildren(...status.problems.map((problem) =>
-    createElement("li", { textContent: problem.message, className: problem.severity })));
+  reconcileItems(getElement("problems"), status.problems, (problem) => problem.message,
+    (problem) => createElement("li", { textContent: problem.message }),
+    (element, problem) => { element.className = problem.severity; });
   renderTable("unavailable", status.unavailable_ranges, {
     "Unavailable range": formatRegion,
     "Waiting for": (range) => range.waiting_for,

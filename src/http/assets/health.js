@@ -1,6 +1,7 @@
 // Polls /v1/status, and shows a health status only while the latest answer is recent.
 
 import { renderCluster } from "./cluster_view.js";
+import { markUnavailableRanges } from "./heat_map.js";
 import { fetchBody, getElement, refreshRepeatedly } from "./page.js";
 
 // The delay does not depend on a poll's duration: a poll is slow exactly when a node has failed.
@@ -39,6 +40,7 @@ async function pollStatus() {
     status = await fetchBody("json", "v1/status");
     [statusTime, pollError] = [Date.now(), null];
     renderCluster(status);
+    markUnavailableRanges(status.unavailable_ranges);
   } catch (error) {
     pollError = error;
   }

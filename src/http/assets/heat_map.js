@@ -1,45 +1,104 @@
-// The chart of the buckets' sizes and write rates.
+// The chart of the buckets' sizes and write rates, and of the ranges that are unavailable.
 
-import { fetchBody, formatBytes, formatCount, formatRange, getElement, setMessage, sumValues } from "./page.js";
+import {
+  fetchBody, formatBytes, formatCount, formatRange, getElement, getFieldBytes, setMessage, sumValues,
+} from "./page.js";
 
-function renderHeatMap(buckets) {
-  const canvas = getElement("heat-map");
+const MIN_COLUMN_PIXELS = 3;
+const END_KEY = "\uffff"; // Above every string of bytes.
+
+const canvas = getElement("heat-map");
+let listing = null; // The columns of the latest buckets, their count and their time.
+let unavailableRanges = [];
+let columns = [];
+let pointerX = null;
+
+// `first` and `last` are the ranges that have its bounds.
+const createColumn = (first, last, sizeBytes = 0, rate = 0) =>
+  ({ first, last, low: getFieldBytes(first, "low"), high: getFieldBytes(last, "high") ?? END_KEY, sizeBytes, rate });
+
+function groupBuckets(buckets) {
+  const size = Math.max(1, Math.ceil(buckets.length / (canvas.parentElement.clientWidth / MIN_COLUMN_PIXELS)));
+  return Array.from({ length: Math.ceil(buckets.length / size) }, (_, index) => {
+    const group = buckets.slice(index * size, (index + 1) * size);
+    return createColumn(group[0], group.at(-1), sumValues(group, "size_bytes"), sumValues(group, "writes_per_second"));
+  });
+}
+
+// A range whose replicas are all down has no listed bucket, so it gets a column of its own.
+function addUnavailableRanges(bucketColumns) {
+  const overlaps = (a, b) => a.low < b.high && b.low < a.high;
+  const ranges = unavailableRanges.map((range) => createColumn(range, range));
+  const unlisted = ranges.filter((range) => !bucketColumns.some((column) => overlaps(column, range)));
+  return [...bucketColumns, ...unlisted]
+    .map((column) => ({ ...column, isUnavailable: ranges.some((range) => overlaps(column, range)) }))
+    .sort((a, b) => (a.low > b.low) - (a.low < b.low));
+}
+
+function createHatchPattern(context) {
+  const tile = new OffscreenCanvas(8, 8).getContext("2d");
+  tile.fillStyle = "#1b2330";
+  tile.fillRect(0, 0, 8, 8);
+  tile.strokeStyle = "white";
+  tile.stroke(new Path2D("M0 8L8 0"));
+  return context.createPattern(tile.canvas, "repeat");
+}
+
+function renderDetail() {
+  if (!listing) return;
+  const column = pointerX === null ? null : columns[Math.floor(pointerX / canvas.clientWidth * columns.length)];
+  if (column) {
+    const state = column.isUnavailable ? "has unavailable keys" :
+      `${formatBytes(column.sizeBytes)}, ${formatCount(column.rate)} writes/s`;
+    return setMessage("heat-map-detail", `${formatRange(column.first, column.last)}: ${state}`, column.isUnavailable);
+  }
+  const count = unavailableRanges.length;
+  setMessage("heat-map-detail", `Buckets: ${formatCount(listing.bucketCount)}, as of ${listing.time}. ` +
+    `${count ? `Unavailable ranges: ${formatCount(count)}. ` : ""}Point at a bar for its range.`, count > 0);
+}
+
+function renderHeatMap() {
+  if (!listing) return;
+  columns = addUnavailableRanges(listing.columns);
   canvas.hidden = false;
   canvas.width = canvas.clientWidth;
-  const columnSize = Math.ceil(buckets.length / (canvas.width / 3));
-  const columns = Array.from({ length: Math.ceil(buckets.length / columnSize) },
-    (_, index) => buckets.slice(index * columnSize, (index + 1) * columnSize));
-  const rates = columns.map((column) => sumValues(column, "writes_per_second"));
-  const sizes = columns.map((column) => sumValues(column, "size_bytes"));
-  const [maxRate, maxSize] = [Math.max(1, ...rates), Math.max(1, ...sizes)];
+  const [maxRate, maxSize] = ["rate", "sizeBytes"].map((name) => Math.max(1, ...columns.map((column) => column[name])));
   const width = canvas.width / columns.length;
   const context = canvas.getContext("2d");
-  for (const index of columns.keys()) {
-    const heat = Math.sqrt(rates[index] / maxRate);
-    const height = 8 + (canvas.height - 8) * sizes[index] / maxSize;
-    context.fillStyle = heat ? `hsl(${50 - 50 * heat} 85% ${62 - 17 * heat}%)` : "#b9c1cc";
-    context.fillRect(index * width, canvas.height - height, width - 1, height);
+  const hatchPattern = createHatchPattern(context);
+  for (const [index, { rate, sizeBytes, isUnavailable }] of columns.entries()) {
+    const heat = Math.sqrt(rate / maxRate);
+    const height = isUnavailable ? canvas.height : 8 + (canvas.height - 8) * sizeBytes / maxSize;
+    const color = heat ? `hsl(${50 - 50 * heat} 85% ${62 - 17 * heat}%)` : "#b9c1cc";
+    context.fillStyle = isUnavailable ? hatchPattern : color;
+    context.fillRect(index * width, canvas.height - height, Math.max(1, width - 1), height);
   }
-  const time = new Date().toLocaleTimeString("en-GB");
-  canvas.onmouseleave = () => setMessage("heat-map-detail",
-    `Buckets: ${formatCount(buckets.length)}, as of ${time}. Point at a bar for its range.`, false);
-  canvas.onmouseleave();
-  canvas.onmousemove = (event) => {
-    const index = Math.floor(event.offsetX / width);
-    const column = columns[index];
-    if (!column) return;
-    setMessage("heat-map-detail", `${formatRange(column[0], column.at(-1))}: ` +
-      `${formatBytes(sizes[index])}, ${formatCount(rates[index])} writes/s`, false);
-  };
+  renderDetail();
+}
+
+// `ranges` come from /v1/status, which is refreshed more often than the buckets.
+export function markUnavailableRanges(ranges) {
+  unavailableRanges = ranges;
+  renderHeatMap();
 }
 
 export async function refreshHeatMap() {
   try {
     const pages = [];
     for (let range = {}; range; range = pages.at(-1).next) pages.push(await fetchBody("json", "v1/buckets", range));
-    renderHeatMap(pages.flatMap((page) => page.buckets));
+    const buckets = pages.flatMap((page) => page.buckets);
+    listing = { columns: groupBuckets(buckets), bucketCount: buckets.length, time: new Date().toLocaleTimeString("en-GB") };
+    renderHeatMap();
   } catch {
-    getElement("heat-map").hidden = true;
+    listing = null;
+    canvas.hidden = true;
     setMessage("heat-map-detail", "Unknown: the buckets cannot be listed now.", true);
   }
+}
+
+for (const type of ["mousemove", "mouseleave"]) {
+  canvas.addEventListener(type, (event) => {
+    pointerX = type === "mousemove" ? event.offsetX : null;
+    renderDetail();
+  });
 }

@@ -1,18 +1,20 @@
-// The latency table, from the serving node's metrics.
+// The latency table, from the metrics of the serving node or gateway.
 
 import { fetchBody, formatCount, renderTable } from "./page.js";
 
 const LATENCY_METRICS = {
-  "Scan request": "scan_request_duration",
-  "Write request": "write_request_duration",
-  "Read barrier": "read_barrier",
-  "WAL sync": "wal_sync",
+  "Scan request": "scan_request_duration_seconds_bucket",
+  "Write request": "write_request_duration_seconds_bucket",
+  "Read barrier": "read_barrier_seconds_bucket",
+  "WAL sync": "wal_sync_seconds_bucket",
+  "HTTP scan": 'http_request_duration_seconds_bucket{kind="scan"',
+  "HTTP write": 'http_request_duration_seconds_bucket{kind="write"',
 };
 
 // Returns the cumulative count per upper bound, summed over the node's threads.
 function parseHistogram(metrics, name) {
   const counts = new Map();
-  const pattern = new RegExp(`^rpstore_${name}_seconds_bucket.*le="(.+?)".* (\\S+)$`, "gm");
+  const pattern = new RegExp(`^rpstore_${name}.*le="(.+?)".* (\\S+)$`, "gm");
   for (const [, bound, count] of metrics.matchAll(pattern)) {
     counts.set(bound, (counts.get(bound) ?? 0) + Number(count));
   }
@@ -23,7 +25,10 @@ let previousMetrics = "";
 
 export async function refreshLatency() {
   const metrics = await fetchBody("text", "metrics", {}, { timeoutMs: 5000 }).catch(() => "");
-  const rows = Object.entries(LATENCY_METRICS).map(([title, name]) => {
+  // A gateway has only the HTTP metrics.
+  const isGateway = (metrics || previousMetrics).includes("rpstore_gateway_ready");
+  const entries = Object.entries(LATENCY_METRICS).filter(([, name]) => !isGateway || name.startsWith("http_"));
+  const rows = entries.map(([title, name]) => {
     const previous = parseHistogram(previousMetrics, name);
     const current = [...parseHistogram(metrics, name)];
     // A restart of the node resets its counters.

@@ -1,147 +1,203 @@
-// The query form. Its fields are the page's URL parameters, so a query can be bookmarked or shared.
+// Runs the query of the form, once or as a live view.
 
-import { formatCsvRow } from "./csv.js";
-import { createElement, fetchBody, formatCount, formatQueryString, getElement, setMessage } from "./page.js";
-import { VirtualTable } from "./virtual_table.js";
+import { hideChart, refreshChart } from "./count_chart.js";
+import { LiveRoute, MAX_LIVE_ROWS } from "./live_route.js";
+import { fetchBody, formatCount, formatQueryString, getElement, refreshRepeatedly, setMessage } from "./page.js";
+import { fillFormFromUrl, readForm } from "./query_form.js";
+import { fetchRows } from "./record_set.js";
+import { clearRows, showRows, startColumnChoices } from "./result_view.js";
+import { convertToKeyTime, formatDate, getResolvedTimes } from "./times.js";
 
 const ERROR_SENTENCES = {
   unavailable: "Some of these records cannot be reached right now, so none are shown. Try again shortly.",
   overloaded: "The cluster is too busy to answer. Try again shortly.",
   permission_denied: "You do not have permission to read these records.",
 };
+const LIVE_POLL_DELAY_MS = 1000;
+const LIVE_CHART_DELAY_MS = 5000;
+const MAX_LIVE_AGE_MS = 5000;
+// The first window has every record of the range, and a route's history may be huge.
+const DEFAULT_LIVE_SINCE = "3h ago";
 
 const form = getElement("query");
-const downloadButton = getElement("download");
-const table = new VirtualTable(getElement("records"));
-// Cancels the latest query. A browser has only six connections to a node.
+// Cancels the latest query. A browser has only six connections to a server.
 let queryController = new AbortController();
 let submittedSearch = null;
+// Of the latest query: `query`, and once it has them `result`, `showResult` and `drawChart`.
+let current = {};
 
 function formatError({ code, message }) {
   const sentence = ERROR_SENTENCES[code] ?? message[0].toUpperCase() + message.slice(1);
   return sentence.endsWith(".") ? sentence : `${sentence}.`;
 }
 
-const TIME_WITH_OFFSET = /(\d{4}-\d\d-\d\d)T([\d:]+)(\.\d+)?([+-]\d\d:\d\d)/g;
-
-// Returns a function that turns "2027-01-08T06:00:00.000000+01:00" into "2027-01-08 06:00:00". It
-// keeps the offset if `texts` span a clock change, which may repeat an hour.
-function createTimeFormatter(texts) {
-  const offsets = new Set(texts.flatMap((text) => [...text.matchAll(TIME_WITH_OFFSET)].map((match) => match[4])));
-  return (text) => text.replace(TIME_WITH_OFFSET, (_, date, time, fraction = "", offset) =>
-    `${date} ${time}${fraction.replace(/\.?0*$/, "")}${offsets.size > 1 ? offset : ""}`);
+function describeCount(count, query, description) {
+  const noun = `${query.where.length ? "matching " : ""}${count === 1 ? "record" : "records"}`;
+  return `${formatCount(count)} ${noun}${description ? ` of ${description} (${query.time_zone})` : ""}.`;
 }
 
 // Returns the signal that cancels the next query.
 function clearResult() {
-  table.setContent([], []);
-  downloadButton.hidden = true;
-  setMessage("query-status", "", false);
+  clearRows();
+  hideChart();
+  for (const id of ["query-status", "read-time"]) setMessage(id, "", false);
   queryController.abort();
   queryController = new AbortController();
   return queryController.signal;
 }
 
-// Key order is time order only within one route. Rows without a time come last.
-function sortNewestFirst(rows, timeIndex) {
-  const entries = rows.map((row) => ({
-    row,
-    seconds: row[timeIndex] ? Date.parse(row[timeIndex].replace(/\.\d+/, "")) / 1000 : -Number.MAX_VALUE,
-    fraction: Number(row[timeIndex].match(/\.\d+/)?.[0] ?? 0),
-  }));
-  return entries.sort((a, b) => b.seconds - a.seconds || b.fraction - a.fraction).map(({ row }) => row);
+function updateQuery(changes) {
+  Object.assign(current.query, changes);
+  history.replaceState(null, "", `?${formatQueryString(current.query)}`);
 }
 
-// Returns the description of the range, with its times formatted like those of the rows.
-function showRows({ columns, rows, description = "" }, timeZone) {
+// Key order is time order only within one route. Rows without a time come last.
+function sortNewestFirst(rows, timeIndex) {
+  const entries = rows.map((row) => ({ row, time: convertToKeyTime(row.cells[timeIndex]) }));
+  return entries.sort((a, b) => (a.time < b.time) - (a.time > b.time)).map(({ row }) => row);
+}
+
+// Returns the time between the first and the last of the rows that have one.
+function measureSpanMs({ columns, rows }) {
   const timeIndex = columns.indexOf("time");
-  const formatTimes = createTimeFormatter([description, ...rows.map((row) => row[timeIndex] ?? "")]);
-  table.setContent(
-    columns.map((name, index) => (index === timeIndex ? `time (${timeZone})` : name)),
-    rows.map((row) => row.map((text, index) => (index === timeIndex ? formatTimes(text) : text))));
-  return formatTimes(description);
+  const times = rows.map((row) => Date.parse(row.cells[timeIndex])).filter(Number.isFinite);
+  return times.reduce((a, b) => Math.max(a, b), -Infinity) - times.reduce((a, b) => Math.min(a, b), Infinity);
 }
 
 // Replaces the times by the keys that they resolved to, since "2h ago" would now mean other keys.
 const pinRange = ({ from, from_base64, to, to_base64 }) => ({ from, from_base64, to, to_base64 });
 
-// Puts the resolved times into the URL, since "06:00" means another day tomorrow.
-function pinUrl(query, { description }) {
-  if (!description) return;
-  const [, since, until] = description.match(/ from (its first record|\S+) until (its end|\S+)$/);
-  const pinned = { ...query, since: query.since && since, until: query.until && until };
-  history.replaceState(null, "", `?${formatQueryString(pinned)}`);
+function startChart(selection, getSpanMs, signal) {
+  const { query } = current;
+  let chartController = new AbortController();
+  current.drawChart = () => {
+    chartController.abort();
+    chartController = new AbortController();
+    return refreshChart({ ...selection, where: query.where, time_zone: query.time_zone }, query.interval, getSpanMs(),
+      AbortSignal.any([signal, chartController.signal]));
+  };
+  return current.drawChart;
 }
 
-// Returns a map from each row that has binary cells to them. It stays valid if the rows are sorted.
-function groupBinaryCells({ rows, binary_cells = [] }) {
-  const cellsByRow = new Map(binary_cells.map(({ row }) => [rows[row], new Map()]));
-  for (const { row, column, value_base64 } of binary_cells) cellsByRow.get(rows[row]).set(column, value_base64);
-  return cellsByRow;
-}
-
-// Saves the rows that are shown. Another request could return other records.
-function downloadCsv({ columns, rows }, binaryCells, fileName) {
-  const parts = [columns, ...rows].flatMap((row) => formatCsvRow(row, binaryCells.get(row)));
-  // Without a byte order mark, Excel does not read the file as UTF-8.
-  const href = URL.createObjectURL(new Blob(["\ufeff", ...parts], { type: "text/csv; charset=utf-8" }));
-  createElement("a", { href, download: fileName }).click();
-  setTimeout(URL.revokeObjectURL, 60000, href);
-}
-
-async function runQuery(query, pinsUrl = false) {
-  const signal = clearResult();
-  const showStatus = (text, failed = false) => !signal.aborted && setMessage("query-status", text, failed);
-  if (!query.route && !query.prefix && !query.limit) return showStatus("Enter a route or a key prefix.", true);
-  const needsSorting = query.reverse && !query.route && !query.prefix.includes("/");
-  if (needsSorting && query.limit) {
+async function searchOnce(query, onResolved, showStatus, signal) {
+  const { route, prefix, since, until, time_zone, where, limit, reverse } = query;
+  if (!route && !prefix && !limit) return showStatus("Enter a route or a key prefix.", true);
+  const needsSorting = reverse && !route && !prefix.includes("/");
+  if (needsSorting && limit) {
     return showStatus("“Newest first” with a limit needs a route, because records are stored by route.", true);
   }
   // Keys without a time would otherwise use up the limit of "Newest first".
-  const require_time = Boolean(query.since || query.until || (query.reverse && query.limit));
+  const require_time = Boolean(since || until || (reverse && limit));
+  const readTime = new Date();
+  const result = await fetchRows({ route, prefix, since, until, time_zone, where, limit, reverse, require_time },
+    query.column, signal);
+  signal.throwIfAborted();
+  const timeIndex = result.columns.indexOf("time");
+  if (needsSorting) result.rows = sortNewestFirst(result.rows, timeIndex);
+  else if (reverse) result.rows.sort((a, b) => !a.cells[timeIndex] - !b.cells[timeIndex]);
+  const times = onResolved(result);
+  Object.assign(current, { result, showResult: () => showRows(result, query, Object.values(times)) });
+  const description = current.showResult()(result.description ?? "");
+  setMessage("read-time", `Read at ${formatDate(readTime, time_zone)} (${time_zone}).`, false);
+
+  const isComplete = !limit || result.count < Number(limit);
+  const countText = describeCount(result.count, query, description);
+  const part = reverse ? "The last" : "The first";
+  showStatus(isComplete ? countText : `${part} ${countText}`);
+  if (!route && !prefix) return; // Counting would read the whole cluster.
+  const spanMs = isComplete ? measureSpanMs(result) : undefined;
+  if (spanMs !== -Infinity) startChart(pinRange(result), () => spanMs, signal)();
+  if (isComplete) return;
+  const total = await fetchBody("json", "v1/records", { ...pinRange(result), where, require_time, count: true }, { signal })
+    .catch(() => null);
+  showStatus(total ? `${part} ${formatCount(result.count)} of ${describeCount(total.count, query, description)}` :
+    `${part} ${countText} The total is unknown.`);
+}
+
+async function followRoute(query, onResolved, showStatus, signal) {
+  const { route, until, time_zone, where, limit } = query;
+  if (!route || query.prefix) return showStatus("The live view needs a route, and no key prefix.", true);
+  form.elements.since.value = query.since ||= DEFAULT_LIVE_SINCE;
+  // This checks the filters too. A cursor is valid only for the times that it began with.
+  const range = await fetchBody("json", "v1/records", { route, since: query.since, until, time_zone, where, limit: "0" }, { signal });
+  signal.throwIfAborted();
+  const times = onResolved(range);
+  const live = new LiveRoute({ route, time_zone, ...times }, where, query.column, signal);
+  const showResult = () => {
+    const rows = live.rows.slice(-limit).reverse();
+    const description = showRows({ columns: live.columns, rows }, query, Object.values(times))(range.description);
+    const part = rows.length < live.rows.length ? `The last ${formatCount(rows.length)} of ` : "";
+    showStatus(part + describeCount(live.rows.length, query, description) +
+      (live.hasDroppedRows ? ` Older ones are omitted; the live view keeps ${formatCount(MAX_LIVE_ROWS)}.` : ""));
+  };
+  Object.assign(current, { result: live, showResult });
+
+  let failure = null;
+  const showAge = () => {
+    if (signal.aborted) return clearInterval(ageTimer);
+    if (!live.readTime) return setMessage("read-time", failure?.message ?? "Still reading the range…", Boolean(failure));
+    const time = `${formatDate(live.readTime, time_zone)} (${time_zone})`;
+    const isStale = Boolean(failure) || Date.now() - live.readTime > MAX_LIVE_AGE_MS;
+    setMessage("read-time", isStale ? `Not current: last read at ${time}. Retrying. ${failure?.message ?? ""}` :
+      `Live, newest first. Read at ${time}.`, isStale);
+  };
+  const ageTimer = setInterval(showAge, LIVE_POLL_DELAY_MS);
+  let isChartOutdated = false;
+  const drawChart = startChart(pinRange(range), () => (live.hasDroppedRows ? undefined : measureSpanMs(live)), signal);
+  refreshRepeatedly(async () => {
+    if (!isChartOutdated || !live.readTime) return;
+    isChartOutdated = false;
+    await drawChart();
+    await new Promise((resolve) => setTimeout(resolve, LIVE_CHART_DELAY_MS));
+  }, () => LIVE_POLL_DELAY_MS / 4, signal);
+  await refreshRepeatedly(async () => {
+    try {
+      for (let page = {}; !page.isComplete;) {
+        const isFirstWindow = !live.readTime;
+        page = await live.readPage();
+        signal.throwIfAborted();
+        if (page.hasChanged || isFirstWindow) showResult();
+        isChartOutdated ||= page.hasChanged || Boolean(failure);
+        failure = null;
+      }
+    } catch (error) {
+      failure = error;
+    }
+    showAge();
+  }, () => LIVE_POLL_DELAY_MS, signal);
+}
+
+// With `pinsUrl`, the URL gets the resolved times, since "06:00" means another day tomorrow.
+async function runQuery(query, pinsUrl = false) {
+  const signal = clearResult();
+  current = { query };
+  const showStatus = (text, failed = false) => !signal.aborted && setMessage("query-status", text, failed);
+  const onResolved = ({ description }) => {
+    const times = getResolvedTimes(description);
+    if (pinsUrl && description) updateQuery(times);
+    return times;
+  };
   showStatus("Searching…");
   try {
-    const result = await fetchBody("json", "v1/records", { ...query, require_time, columns: "all", cells: "text" }, { signal });
-    if (signal.aborted) return;
-    const binaryCells = groupBinaryCells(result);
-    const timeIndex = result.columns.indexOf("time");
-    if (needsSorting && timeIndex >= 0) result.rows = sortNewestFirst(result.rows, timeIndex);
-    else if (query.reverse) result.rows.sort((a, b) => !a[timeIndex] - !b[timeIndex]);
-    const description = showRows(result, query.time_zone);
-    if (pinsUrl) pinUrl(query, result);
-    downloadButton.onclick = () => downloadCsv(result, binaryCells, `${query.route.trim() || "records"}.csv`);
-    downloadButton.hidden = !result.count;
-
-    const range = description ? ` of ${description} (${query.time_zone})` : "";
-    const describeCount = (count) => `${formatCount(count)} ${count === 1 ? "record" : "records"}${range}.`;
-    if (!query.limit || result.count < Number(query.limit)) return showStatus(describeCount(result.count));
-    const part = query.reverse ? "The last" : "The first";
-    showStatus(`${part} ${describeCount(result.count)}`);
-    if (!query.route && !query.prefix) return; // Counting would read the whole cluster.
-    const total = await fetchBody("json", "v1/records", { ...pinRange(result), require_time, count: true }, { signal })
-      .catch(() => null);
-    showStatus(total ? `${part} ${formatCount(result.count)} of ${describeCount(total.count)}` :
-      `${part} ${describeCount(result.count)} The total is unknown.`);
+    await (query.live ? followRoute : searchOnce)(query, onResolved, showStatus, signal);
   } catch (error) {
     showStatus(formatError(error), true);
   }
 }
 
-const readForm = () => Object.fromEntries(new FormData(form));
-
 function loadQueryFromUrl() {
   submittedSearch = null;
-  const parameters = new URLSearchParams(location.search);
-  const localZone = Intl.DateTimeFormat().resolvedOptions().timeZone;
-  const zone = parameters.get("time_zone") || localZone;
-  const zones = new Set([zone, localZone, "UTC", ...Intl.supportedValuesOf("timeZone")]);
-  form.elements.time_zone.replaceChildren(...[...zones].map((name) => new Option(name, name)));
-  for (const input of form.querySelectorAll("input")) {
-    if (input.type === "checkbox") input.checked = parameters.get(input.name) === input.value;
-    else input.value = parameters.get(input.name) ?? "";
-  }
+  fillFormFromUrl();
   if (location.search) runQuery(readForm());
   else clearResult();
+}
+
+function selectColumns(column) {
+  updateQuery({ column });
+  const { query, result, showResult } = current;
+  const hasColumns = !result.isProjected || (column.length && column.every((name) => result.columns.includes(name)));
+  if (hasColumns) showResult();
+  else runQuery(query);
 }
 
 export function startQueryForm() {
@@ -152,6 +208,12 @@ export function startQueryForm() {
     submittedSearch = search;
     runQuery(readForm(), true);
   });
+  form.elements.live.addEventListener("change", () => form.elements.route.value && form.requestSubmit());
+  form.elements.interval.addEventListener("change", ({ target }) => {
+    updateQuery({ interval: target.value });
+    current.drawChart();
+  });
+  startColumnChoices(selectColumns);
   addEventListener("popstate", loadQueryFromUrl);
   loadQueryFromUrl();
 }
