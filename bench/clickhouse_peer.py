@@ -3,6 +3,7 @@
 import http.client
 import json
 import random
+import statistics
 import time
 from collections.abc import Sequence
 from datetime import datetime
@@ -21,7 +22,10 @@ _CONFIGURATION = """<yandex>
     <networks><ip>127.0.0.1</ip></networks></default></users>
   <quotas><default/></quotas>
 </yandex>"""
-_TABLE = """CREATE TABLE parcels (time_us UInt64, id String, event Enum8({events}),
+# Small granules suit rare matches, and large ones counts.
+GRANULARITIES = (256, 8192)
+_TABLE = """CREATE TABLE parcels{granularity} (
+  time_us UInt64, id String, event Enum8({events}),
   depot FixedString(5), scanner FixedString(6), grams UInt16, zip FixedString(5),
   gps Array(Float64), sig FixedString(32))
   ENGINE = MergeTree ORDER BY (time_us, id) SETTINGS index_granularity = {granularity}"""
@@ -46,20 +50,27 @@ class ClickHouse:
         self._process.kill()
         self._reservation.close()
 
-    def load_records(self, records: Sequence[tuple[str, str]], granularity: int) -> None:
+    def load_records(self, records: Sequence[tuple[str, str]]) -> None:
         rows = []
         for key, value in records:
             _, time_text, record_id = key.split("/")
             self._times_us.append(round(datetime.fromisoformat(time_text).timestamp() * 1e6))
             rows.append(f'{{"time_us":{self._times_us[-1]},"id":"{record_id}",{value[1:]}')
         events = sorted({json.loads(value)["event"] for _, value in records[:10_000]})
-        self._run_statement(_TABLE.format(granularity=granularity, events=", ".join(
-            f"'{event}' = {code}" for code, event in enumerate(events))))
-        self._run_statement("INSERT INTO parcels FORMAT JSONEachRow", "\n".join(rows).encode())
-        self._run_statement("OPTIMIZE TABLE parcels FINAL")
+        codes = ", ".join(f"'{event}' = {code}" for code, event in enumerate(events))
+        body = "\n".join(rows).encode()
+        for granularity in GRANULARITIES:
+            self._run_statement(_TABLE.format(granularity=granularity, events=codes))
+            self._run_statement(f"INSERT INTO parcels{granularity} FORMAT JSONEachRow", body)
+            self._run_statement(f"OPTIMIZE TABLE parcels{granularity} FINAL")
 
-    def time_query(self, statement: str, record_count: int, sample_count: int) -> list[float]:
-        """Returns milliseconds. `statement` has the placeholder {range} for a condition on time."""
+    def time_query(self, statement: str, record_count: int, sample_count: int) -> float:
+        """Returns the median in ms on the faster table. `statement` has {table} and {range}."""
+        return min(self._time_statement(statement.replace("{table}", f"parcels{granularity}"),
+                                        record_count, sample_count)
+                   for granularity in GRANULARITIES)
+
+    def _time_statement(self, statement: str, record_count: int, sample_count: int) -> float:
         latencies = []
         for _ in range(sample_count):
             first = random.randrange(len(self._times_us) - record_count)
@@ -68,7 +79,7 @@ class ClickHouse:
             start_time = time.perf_counter()
             self._run_statement(statement.format(range=condition) + " FORMAT Native")
             latencies.append(1e3 * (time.perf_counter() - start_time))
-        return latencies
+        return statistics.median(latencies)
 
     def _is_listening(self) -> bool:
         try:

@@ -43,7 +43,7 @@ class Case:
 
 
 def make_parcel_cases(record_count: int) -> list[Case]:
-    select = "SELECT * FROM parcels WHERE {range}"
+    select = "SELECT * FROM {table} WHERE {range}"
     cases = [
         Case("no filter", {}),
         Case("equality, 0.01%", EQUALITY, select + " AND depot = 'D0042'"),
@@ -52,9 +52,9 @@ def make_parcel_cases(record_count: int) -> list[Case]:
         Case("equality, 12%", {"where": ["event=sorted"]}, select + " AND event = 'sorted'"),
         Case("inequality, 88%", {"where": ["event!=sorted"]}),
         Case("time, event, depot", PROJECTION,
-             "SELECT time_us, id, event, depot FROM parcels WHERE {range}"),
+             "SELECT time_us, id, event, depot FROM {table} WHERE {range}"),
         Case("counts by depot", {"group_by": ["depot"]},
-             "SELECT depot, count() FROM parcels WHERE {range} GROUP BY depot")]
+             "SELECT depot, count() FROM {table} WHERE {range} GROUP BY depot")]
     return [Case(f"{case.name}, {record_count:,}",
                  {**case.request, "route": PARCEL_ROUTE, "records": record_count}, case.sql)
             for case in cases]
@@ -107,7 +107,6 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--baseline", type=Path, help="an rpstore 0.6.0 program, for a second "
                         "cluster, whose nodes leave every query to the client")
     parser.add_argument("--clickhouse", type=Path, help="a clickhouse-server program")
-    parser.add_argument("--granularity", type=int, default=8192, help="of ClickHouse's index")
     parser.add_argument("--cases", default="", help="a regular expression that selects cases")
     parser.add_argument("--rounds", type=int, default=3, help="the systems alternate in each")
     parser.add_argument("--samples", type=int, default=60,
@@ -144,7 +143,7 @@ def measure_case(case: Case, clients: dict[str, QueryClient], clickhouse: ClickH
                 statistics.median(sample["ms"] for sample in samples[name]))
         if clickhouse and case.sql:
             medians.setdefault("ClickHouse", []).append(
-                statistics.median(clickhouse.time_query(case.sql, record_count, sample_count)))
+                clickhouse.time_query(case.sql, record_count, sample_count))
     means = {field: statistics.mean(sample[field] for sample in samples["rpstore"])
              for field in ("wire_bytes", "matches", "requests", "hedges")}
     print(f"{case.name:34}", *(f"{name} " + " ".join(f"{median:6.2f}" for median in values) + " |"
@@ -182,7 +181,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: ExitStack
     if options.clickhouse:
         clickhouse = stack.enter_context(
             closing(ClickHouse(options.clickhouse, directory / "clickhouse", node_cpus)))
-        clickhouse.load_records(records, options.granularity)
+        clickhouse.load_records(records)
         print("ClickHouse", clickhouse.version)
     clients = {name: stack.enter_context(closing(QueryClient(cluster)))
                for name, cluster in clusters.items()}

@@ -7,7 +7,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(CorruptionReportTest, DamageThatOnlyAClientSeesIsRepaired) {
+// The parameter tells whether the scans have a query, with which the node meets the damage first.
+class CorruptionReportTest : public testing::TestWithParam<bool> {};
+
+TEST_P(CorruptionReportTest, DamageThatOnlyAClientSeesIsRepaired) {
   constexpr std::size_t kRecordCount = 20'000;
   SimCluster cluster({.settings = {}, .configure_node = [](NodeOptions& options) {
                         UseDefaultLimits(options);
@@ -28,14 +31,20 @@ TEST(CorruptionReportTest, DamageThatOnlyAClientSeesIsRepaired) {
   const std::size_t leader_index = cluster.FindReplicaNodes("key").front();
   SimulatedDisk& disk = cluster.machine(leader_index).disk();
   for (const std::string& path : disk.ListFiles(".seg")) disk.FlipBit(path, 20'000);
+  ScanOptions options;
+  if (GetParam())
+    options = {.where = {{"key", Comparison::kGreater, {"k"}}},
+               .members = std::vector<std::string>()};
   for (int count = 0; count < 20 && world.GetProbeCount("client.corrupt_block") == 0; ++count) {
-    EXPECT_EQ(client.Scan().value().records.size(), kRecordCount);
+    EXPECT_EQ(client.Scan(options).value().records.size(), kRecordCount);
   }
   ASSERT_GT(world.GetProbeCount("client.corrupt_block"), 0);
   world.RunFor(5s);
   EXPECT_EQ(world.GetProbeCount("group.corruption_reported"), 1);
   EXPECT_EQ(world.GetProbeCount("group.snapshot_replaces_replica"), 1);
 }
+
+INSTANTIATE_TEST_SUITE_P(Queries, CorruptionReportTest, testing::Bool());
 
 }  // namespace
 }  // namespace rpstore

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "query/record_query.h"
+#include "query/value_counter.h"
 #include "simulation/harness/sim_cluster.h"
 #include "support/query_comparison.h"
 
@@ -124,6 +125,36 @@ TEST_F(FilteredScanTest, NodesSendOnlyTheResultAlsoWhileOneIsDown) {
 
   cluster_.machine(cluster_.FindReplicaNodes("R1/").front()).Crash();
   ExpectCorrectScans();
+}
+
+TEST_F(FilteredScanTest, ACountingScanCountsEachRecordOnceDespiteHedges) {
+  const ScanOptions options{.members = {{"depot"}}};
+  std::map<std::string, std::uint64_t> expected;
+  for (const auto& [key, value] : ListExpectedRecords(options)) ++expected[value];
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(client_.Scan(options));
+  std::uint64_t hedge_count = 0;
+  for (std::size_t node_index = 0; node_index < cluster_.node_count(); ++node_index) {
+    cluster_.machine(node_index).Pause();
+    cluster_.world().ScheduleAction(30ms, [&] { cluster_.machine(node_index).Resume(); });
+    const auto counter = std::make_shared<query::ValueCounter>();
+    std::map<std::string, std::uint64_t> counts;
+    const auto consume = [&](const ScanResult& batch, Callback<bool> resume) {
+      for (const Record& record : batch.records) ++counts[std::string(record.value)];
+      resume(true);
+    };
+    const auto end = AwaitResult<ScanEnd>(cluster_.world(), [&](auto done) {
+      client_.core().CountValues({options, counter}, consume, done);
+    });
+    cluster_.world().RunFor(5s);
+    const auto totals = counter->TakeTotals();
+    for (std::size_t index = 0; index < totals.value().records.size(); ++index)
+      counts[std::string(totals->records[index].value)] += totals->counts[index];
+    EXPECT_EQ(counts, expected);
+    EXPECT_EQ(end.stats.records, model_.size());
+    EXPECT_GT(counter->record_count(), model_.size() / 2);
+    hedge_count += end.stats.hedges;
+  }
+  EXPECT_GT(hedge_count, 0);
 }
 
 TEST_F(FilteredScanTest, AStreamResumesWithItsQuery) {

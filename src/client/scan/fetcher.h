@@ -69,7 +69,8 @@ class ScanFetcher {
   const bool is_client_established_;
   Task on_change_;
   RequestPlanner planner_;
-  ScanHedger hedger_{context_, planner_, replies_, stats_, options_.timeout};
+  ScanHedger hedger_{context_, planner_,         replies_,
+                     stats_,   options_.timeout, !options_.encoded_query.empty()};
   ReadBudget* budget_;
   bool has_used_budget_ = false;
   bool is_round_over_budget_ = false;

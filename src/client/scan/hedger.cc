@@ -6,6 +6,12 @@
 #include "base/error.h"
 
 namespace rpstore::client {
+namespace {
+
+// A healthy node is silent for up to this long while it evaluates a query on two stripes.
+constexpr Duration kEvaluationTime = std::chrono::milliseconds(4);
+
+}  // namespace
 
 void ScanHedger::ScheduleHedges(PendingRequest& request) const {
   const PlannedRequest& plan = request.call->plan();
@@ -71,7 +77,8 @@ TimePoint ScanHedger::ComputeEarlyHedgeTime(const PendingRequest& request) const
       std::max(send_time + scale(*delay * call.plan().CountRoundTrips()),
                context_.transport->GetLastTransferTime(awaited) + scale(*delay));
   return std::min(silence_time,
-                  std::max(spare.takeover_time, send_time + scale(policy_.GetTakeoverDelay())));
+                  std::max(spare.takeover_time, send_time + scale(policy_.GetTakeoverDelay()))) +
+         (has_query_ ? kEvaluationTime : Duration{});
 }
 
 bool ScanHedger::TryEarlyHedge(PendingRequest& request) {
