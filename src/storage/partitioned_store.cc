@@ -1,5 +1,7 @@
 #include "storage/partitioned_store.h"
 
+#include <absl/hash/hash.h>
+
 #include "base/error.h"
 #include "storage/bloom_filter.h"
 #include "storage/read/store_snapshot.h"
@@ -274,7 +276,7 @@ void PartitionedStore::MergeErasedSpan() {
 void PartitionedStore::Write(const Entry& entry) {
   const std::uint64_t key_hash = HashFilterKey(entry.key);
   Partition& partition = partitions_.Find(entry.key);
-  partition.memtable.AddRecord(arena_->Append(entry, key_hash), key_hash);
+  partition.memtable.AddRecord(arena_->Append(entry, key_hash, absl::HashOf(&partition)), key_hash);
   if (ShouldDrainBuffer(partition))
     partition.memtable.DrainBuffer(/*encodes_full_leaves=*/!is_busy_);
   ChargeMemory(entry.key.size() + entry.value.size() + kRecordOverheadBytes);

@@ -1,6 +1,7 @@
 #include "storage/memtable/record_arena.h"
 
 #include <algorithm>
+#include <bit>
 #include <iterator>
 
 #include "base/error.h"
@@ -11,7 +12,8 @@
 namespace rpstore::storage {
 namespace {
 
-constexpr std::size_t kMinChunkBytes = std::size_t{1} << 10;
+// Bounds the unused end of each chunk, and the size of a lane's last chunk.
+constexpr std::size_t kUsedBytesPerWastedByte = 8;
 // Below the allocator's mmap threshold, so that chunks are reused without page faults.
 constexpr std::size_t kMaxChunkBytes = std::size_t{64} << 10;
 constexpr std::size_t kPrefetchDistanceBytes = 512;
@@ -49,34 +51,38 @@ std::string_view RecordArena::GetFilter() const {
   return filter_;
 }
 
-const ArenaRecord* RecordArena::Append(const Entry& entry, std::uint64_t key_hash) {
+char* RecordArena::AllocateChunk(std::size_t size_bytes) {
+  return chunks_.emplace_back(std::make_unique_for_overwrite<char[]>(size_bytes)).get();
+}
+
+char* RecordArena::AllocateRecord(std::size_t lane_hash, std::size_t size_bytes) {
+  Lane& lane = lanes_[lane_hash % lanes_.size()];
+  lane.used_bytes += size_bytes;
+  if (size_bytes > lane.available.size()) {
+    const std::size_t chunk_bytes =
+        std::min(std::bit_floor(lane.used_bytes / kUsedBytesPerWastedByte), kMaxChunkBytes);
+    if (size_bytes > chunk_bytes / kUsedBytesPerWastedByte) return AllocateChunk(size_bytes);
+    lane.available = {AllocateChunk(chunk_bytes), chunk_bytes};
+  }
+  char* const memory = lane.available.data();
+  lane.available = lane.available.subspan(size_bytes);
+  // The caller reads a record at once, which would wait for the cache misses of the copy.
+  const std::size_t end = std::min(kPrefetchDistanceBytes + size_bytes, lane.available.size());
+  for (std::size_t offset = kPrefetchDistanceBytes; offset < end; offset += kCacheLineBytes) {
+    __builtin_prefetch(&lane.available[offset], /*rw=*/1);
+  }
+  return memory;
+}
+
+const ArenaRecord* RecordArena::Append(const Entry& entry, std::uint64_t key_hash,
+                                       std::size_t lane_hash) {
   RP_CHECK(entry.key.size() <= UINT16_MAX);
   unfiltered_key_hashes_.push_back(key_hash);
   constexpr std::size_t kAlignmentMask = alignof(ArenaRecord) - 1;
   const std::size_t size =
       (sizeof(ArenaRecord) + entry.key.size() + entry.value.size() + kAlignmentMask) &
       ~kAlignmentMask;
-  const auto allocate_chunk = [this](std::size_t chunk_bytes) {
-    allocated_bytes_ += chunk_bytes;
-    chunks_.push_back(std::make_unique_for_overwrite<char[]>(chunk_bytes));
-    return std::span<char>(chunks_.back().get(), chunk_bytes);
-  };
-  char* memory = nullptr;
-  if (size > kMaxChunkBytes / 8) {
-    memory = allocate_chunk(size).data();
-  } else {
-    if (size > available_.size()) {
-      available_ =
-          allocate_chunk(std::clamp(allocated_bytes_ + size, kMinChunkBytes, kMaxChunkBytes));
-    }
-    memory = available_.data();
-    available_ = available_.subspan(size);
-    // The caller reads the record at once, which would wait for the cache misses of the copy.
-    const std::size_t end = std::min(kPrefetchDistanceBytes + size, available_.size());
-    for (std::size_t offset = kPrefetchDistanceBytes; offset < end; offset += kCacheLineBytes) {
-      __builtin_prefetch(&available_[offset], /*rw=*/1);
-    }
-  }
+  char* const memory = AllocateRecord(lane_hash, size);
   char* const value = std::copy(entry.key.begin(), entry.key.end(), memory + sizeof(ArenaRecord));
   std::copy(entry.value.begin(), entry.value.end(), value);
   return new (memory)

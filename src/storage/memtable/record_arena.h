@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -65,19 +66,30 @@ class RecordArena {
   // `max_bytes` only sizes the filter, which becomes less selective beyond that.
   explicit RecordArena(std::uint64_t max_bytes) : max_bytes_(max_bytes) {}
 
-  // The key has less than 64 KiB, and `key_hash` is its HashFilterKey.
-  const ArenaRecord* Append(const Entry& entry, std::uint64_t key_hash);
+  // The key has less than 64 KiB, and `key_hash` is its HashFilterKey. Records with the same
+  // `lane_hash` lie close together.
+  const ArenaRecord* Append(const Entry& entry, std::uint64_t key_hash, std::size_t lane_hash = 0);
   // Returns a Bloom filter of all keys so far, valid until the next Append. It is built on
   // demand, because followers rarely look up a key. Confined to the event loop.
   std::string_view GetFilter() const;
 
  private:
+  // The records of one partition share a lane's chunks. Sorting and encoding visit them together,
+  // and would otherwise miss the processor's caches and its TLB for each record.
+  struct Lane {
+    std::span<char> available;
+    std::size_t used_bytes = 0;
+  };
+  static constexpr std::size_t kLaneCount = 32;
+
+  char* AllocateChunk(std::size_t size_bytes);
+  char* AllocateRecord(std::size_t lane_hash, std::size_t size_bytes);
+
   const std::uint64_t max_bytes_;
   mutable std::string filter_;
   mutable std::vector<std::uint64_t> unfiltered_key_hashes_;
   std::vector<std::unique_ptr<char[]>> chunks_;
-  std::span<char> available_;
-  std::size_t allocated_bytes_ = 0;
+  std::array<Lane, kLaneCount> lanes_;
 };
 
 }  // namespace rpstore::storage

@@ -49,6 +49,29 @@ class MemtableTest : public testing::Test {
   std::map<std::string, const ArenaRecord*> expected_;
 };
 
+TEST(RecordArenaTest, InterleavedRecordsOfOneLaneAreMostlyAdjacent) {
+  constexpr std::size_t kRecordCount = 5000;
+  RecordArena arena(/*max_bytes=*/1 << 20);
+  std::array<std::vector<const ArenaRecord*>, 3> lanes;
+  for (std::size_t index = 0; index < kRecordCount; ++index) {
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane)
+      lanes[lane].push_back(arena.Append({std::to_string(lane), std::to_string(index)}, 0, lane));
+  }
+  for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+    std::size_t adjacent_count = 0;
+    const char* previous_end = nullptr;
+    for (std::size_t index = 0; index < kRecordCount; ++index) {
+      const Entry entry = lanes[lane][index]->ToEntry();
+      ASSERT_EQ(entry, (Entry{std::to_string(lane), std::to_string(index)}));
+      const auto gap_bytes = reinterpret_cast<std::uintptr_t>(lanes[lane][index]) -
+                             reinterpret_cast<std::uintptr_t>(previous_end);
+      adjacent_count += gap_bytes < alignof(ArenaRecord) ? 1 : 0;
+      previous_end = entry.value.end();
+    }
+    EXPECT_GT(adjacent_count, kRecordCount * 9 / 10);
+  }
+}
+
 TEST_F(MemtableTest, OrdersKeysThatAbbreviationsCannotDistinguish) {
   for (int round = 0; round < 30000; ++round) {
     const std::string key = DrawKey();
