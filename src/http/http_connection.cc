@@ -12,7 +12,6 @@
 #include "http/compressed_body.h"
 #include "runtime/address.h"
 #include "runtime/tcp/socket_activity.h"
-#include "runtime/usable_cores.h"
 
 namespace rpstore {
 namespace {
@@ -39,7 +38,6 @@ constexpr std::chrono::milliseconds kMaxWriteWait{2500};
 constexpr std::chrono::milliseconds kMaxClosedWriteWait{250};
 // A smaller body fits into one packet.
 constexpr std::size_t kMinCompressedBodyBytes = 1400;
-constexpr std::size_t kMaxCompressionThreads = 4;
 
 bool IsReadMethod(const http::request_header<>& header) {
   return header.method() == http::verb::get || header.method() == http::verb::head;
@@ -90,13 +88,12 @@ HttpResponse MakeDirectoryRedirect(std::string target) {
   return {.status = 308, .location = std::move(target)};
 }
 
-asio::thread_pool& GetCompressionThreads(ConnectionContext& context) {
-  if (!context.compression_threads) {
-    // The other half of the cores is for the event loops.
-    context.compression_threads.emplace(
-        std::clamp<std::size_t>(CountUsableCores() / 2, 1, kMaxCompressionThreads));
-  }
-  return *context.compression_threads;
+// A small body has a thread of its own, where it does not wait behind the chunks of large ones.
+asio::thread_pool& GetCompressionThreads(ConnectionContext& context, std::size_t body_bytes) {
+  const bool is_small = body_bytes <= kMaxInlineBytes;
+  auto& threads = is_small ? context.small_body_thread : context.large_body_threads;
+  if (!threads) threads.emplace(is_small ? 1 : context.compression_thread_count);
+  return *threads;
 }
 
 // Returns `response` if `memory` can cover it, and otherwise its replacement.
@@ -383,7 +380,7 @@ class HttpConnection final : public IdleConnection,
     std::size_t body_bytes = response_.body().size();
     for (const std::string& part : body_parts_) body_bytes += part.size();
     if (const std::optional<ContentCoding> coding = AdmitCompression(body_bytes))
-      return SendCompressedResponse(*coding);
+      return SendCompressedResponse(*coding, body_bytes);
     response_.content_length(body_bytes);
     if (parser_->get().method() == http::verb::head) ReleaseBody();
     if (response_.body().size() > kTransferStepBytes) {
@@ -405,10 +402,10 @@ class HttpConnection final : public IdleConnection,
     return coding && memory_->TryGrowTo(size_bytes) ? coding : std::nullopt;
   }
 
-  void SendCompressedResponse(ContentCoding coding) {
+  void SendCompressedResponse(ContentCoding coding, std::size_t body_bytes) {
     body_parts_.insert(body_parts_.begin(), std::exchange(response_.body(), {}));
     compressed_body_ = CompressedBody::Create(coding, std::exchange(body_parts_, {}),
-                                              GetCompressionThreads(context_));
+                                              GetCompressionThreads(context_, body_bytes));
     response_.set(http::field::content_encoding, GetContentCodingName(coding));
     response_.chunked(true);
     StartTransferStep(0);

@@ -37,8 +37,11 @@ struct ConnectionContext {
   // has waited longest comes first.
   ConnectionList waiting_connections;
   StallDetector stalls;
-  std::optional<boost::asio::thread_pool> compression_threads;  // Started on first use.
-  bool is_draining = false;  // Each connection closes after its current response.
+  // These compress responses, and start on first use.
+  std::optional<boost::asio::thread_pool> small_body_thread;
+  std::optional<boost::asio::thread_pool> large_body_threads;
+  std::size_t compression_thread_count = 1;  // Of the latter.
+  bool is_draining = false;                  // Each connection closes after its current response.
 };
 
 // Serves the requests of `socket` in turn, until it is closed.

@@ -20,6 +20,7 @@ using boost::system::error_code;
 using Tcp = asio::ip::tcp;
 
 constexpr std::size_t kMaxConnections = 1024;
+constexpr std::size_t kMaxCompressionThreads = 8;
 
 class TcpHttpServer : public HttpServer {
  public:
@@ -29,14 +30,17 @@ class TcpHttpServer : public HttpServer {
   ~TcpHttpServer() override {
     io_context_.stop();
     if (thread_.joinable()) thread_.join();
-    // Both still post to `io_context_`.
-    if (context_.compression_threads) context_.compression_threads->join();
+    // These still post to `io_context_`.
+    if (context_.small_body_thread) context_.small_body_thread->join();
+    if (context_.large_body_threads) context_.large_body_threads->join();
     context_.handler = nullptr;
   }
 
   Status Listen(const HttpServerOptions& options) {
     const Result<NetworkAddress> address = ParseAddress(options.listen_address);
     if (!address) return address.error();
+    context_.compression_thread_count =
+        std::clamp<std::size_t>(options.compression_core_count, 1, kMaxCompressionThreads);
     const std::string& name = options.server_name.empty() ? address->host : options.server_name;
     context_.origin_policy = {options.tls_directory.empty() ? name : "", options.public_urls};
     if (!options.tls_directory.empty()) {

@@ -15,6 +15,7 @@ struct HttpServerOptions {
   std::vector<PublicUrl> public_urls;
   std::string tls_directory;                                 // Empty for plain HTTP.
   std::size_t memory_budget_bytes = std::size_t{512} << 20;  // For request and response bodies.
+  std::size_t compression_core_count = 1;  // The cores that large responses may occupy.
 };
 
 // An HTTP/1.1 server with its own thread, so that it never delays a node's event loop. It bounds

@@ -134,7 +134,7 @@ def test_request_needs_the_role_of_both_caller_and_gateway(start_cluster, tmp_pa
 
 @pytest.mark.parametrize("options, expected_text", [
     (["--http", "0.0.0.0:8300"], "give --tls-dir"),
-    (["--memory-limit", "1MiB"], "the minimum is 128"),
+    (["--memory-limit", "1MiB"], "the minimum is 256"),
     (["--public-urls", "scans.example"], "is not of the form"),
     (["--public-urls", "https://*.example"], "is not of the form"),
     (["--public-urls", "https://scans.example//other.example"], "is not of the form"),
@@ -236,3 +236,20 @@ def test_response_without_chunks_keeps_its_length(gateway, request_line):
             f"{request_line}\r\nAccept-Encoding: gzip\r\nConnection: close\r\n\r\n".encode())
         response = connection.makefile().read()
     assert "Content-Length" in response and "Content-Encoding" not in response
+
+
+def test_abandoned_compressed_download_releases_its_memory(shared_cluster, tmp_path):
+    generator = random.Random(2)
+    import_records(shared_cluster, [
+        {"key": f"abandoned/{index}", "value": generator.randbytes(50_000).hex()}
+        for index in range(100)])
+    with run_gateway(tmp_path, shared_cluster.seeds, "--memory-limit", "256MiB") as gateway:
+        for coding in ["gzip", "zstd"] * 10:  # Together over twice the memory for bodies.
+            connection = HTTPConnection(gateway.http_address, timeout=20)
+            connection.request("GET", "/v1/records?prefix=abandoned/",
+                               headers={"Accept-Encoding": coding})
+            with connection.getresponse() as response:
+                assert (response.status, response.getheader("Content-Encoding")) == (200, coding)
+            connection.close()
+        gateway.process.send_signal(signal.SIGTERM)
+        gateway.process.wait_for_success(5)

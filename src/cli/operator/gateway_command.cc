@@ -15,11 +15,12 @@
 #include "http/gateway_monitor.h"
 #include "http/http_service.h"
 #include "runtime/cgroup.h"
+#include "runtime/usable_cores.h"
 
 namespace rpstore {
 namespace {
 
-constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{128} << 20;
+constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{256} << 20;
 constexpr std::uint64_t kDefaultMemoryLimitBytes = std::uint64_t{1} << 30;
 // The rest is for replies, connections and the allocator's free lists.
 constexpr std::uint64_t kMemoryLimitPerBodyByte = 3;
@@ -38,7 +39,7 @@ struct GatewayFlags {
               "that certificate and in the caller's"},
              {"--public-urls", &public_urls, kPublicUrlsHelp},
              {"--memory-limit", &memory_limit,
-              "Resident memory of the process, at least 128MiB; 0 means 1GiB or, if less, three "
+              "Resident memory of the process, at least 256MiB; 0 means 1GiB or, if less, three "
               "quarters of the container's limit"}},
             {{"--insecure", &insecure, "Allow plain HTTP on an address other than loopback"}}};
   }
@@ -95,7 +96,8 @@ Result<std::unique_ptr<HttpServer>> StartGateway(const GatewayFlags& flags) {
   if (!probe_client) return MakeError(probe_client.error());
   return StartHttpService({.server = {.listen_address = flags.http_address,
                                       .public_urls = *public_urls,
-                                      .tls_directory = tls_directory},
+                                      .tls_directory = tls_directory,
+                                      .compression_core_count = CountUsableCores()},
                            .client = flags.connection.GetClientOptions(),
                            .body_memory_bytes = *limit_bytes / kMemoryLimitPerBodyByte},
                           std::make_shared<GatewayMonitor>(std::move(*probe_client), *tls));

@@ -210,7 +210,9 @@ class ServerProcess {
         {.server = {.listen_address = flags.http_address,
                     .server_name = ParseAddress(node_address).value().host,
                     .public_urls = ParsePublicUrls(flags.public_urls).value(),
-                    .tls_directory = flags.tls_directory},
+                    .tls_directory = flags.tls_directory,
+                    // The other half is for the event loops.
+                    .compression_core_count = CountUsableCores() / 2},
          .client = {.seeds = {node_address}},
          .body_memory_bytes = flags.memory_limit.bytes / kMemoryLimitPerHttpBodyByte},
         std::make_shared<NodeMonitor>(contexts));
