@@ -132,6 +132,8 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [import-export](import-export.md): Import, export, backup and restore.
 - [misread-input](misread-input.md): CSV, times and bounds that gave a wrong result without an error.
 - [memory-limit](memory-limit.md): Resident memory under combined load, and why a limit below 256 MiB is refused.
+- [http-gateway](http-gateway.md): The gateway's authority, and what compressed responses cost.
+- [dashboard-live-view](dashboard-live-view.md): A live view without a second evaluator of filters.
 - [http-limits](http-limits.md): HTTP within a node's limits of memory and file descriptors.
 - [queued-results](queued-results.md): Back-pressure from Python's event loop to the read budget.
 - [python-client](python-client.md): Interpreter exit and asyncio.
@@ -415,6 +417,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [pipeline-signal-stores-cut-row](bug-pipeline-signal-stores-cut-row.md): Ctrl-C on a pipeline stored a cut row, or lost complete ones (fixed).
 - [plain-dead-removal-discards-intact-copy](bug-plain-dead-removal-discards-intact-copy.md): Plain `node remove --dead` discarded the last intact copy.
 - [previous-address-binds-foreign-cluster](bug-previous-address-binds-foreign-cluster.md): One foreign seed won if its cluster had once had another seed's address.
+- [proxy-blocks-dashboard](bug-proxy-blocks-dashboard.md): The dashboard did not load through a reverse proxy with a host name (fixed).
 - [python-huge-arguments](bug-python-huge-arguments.md): `timeout=inf` and `limit=2**64` raised errors that are no `rpstore.Error`.
 - [python-tls-crash-at-exit](bug-python-tls-crash-at-exit.md): A Python program with an active TLS client could crash at exit (fixed).
 - [queued-upload-lands-late](bug-queued-upload-lands-late.md): A write that waited for HTTP memory ran long after its caller had closed.
