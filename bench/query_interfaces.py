@@ -23,6 +23,7 @@ from harness import Cluster
 from harness.script import create_run_directory, make_parser, select_cpus
 
 NODE_COUNT = 3
+WARMUP_ROUNDS = 3
 THREE_COLUMNS = "time,event,depot"
 # Takes the first key and the first key after the range. Returns a function that counts the rows.
 Request = Callable[[str, str], Callable[[], int]]
@@ -146,14 +147,14 @@ def main() -> None:
         os.sched_setaffinity(0, client_cpus)
         with rpstore.Client(cluster.seeds) as client:
             keys = load_records(cluster, client, options)
-            for name, request in list_forms(cluster, client):
-                if not re.search(options.forms, name):
-                    continue
-                seconds = [time_request(request, keys, options.size)
-                           for _ in range(3 + options.samples)][3:]
-                percentiles = statistics.quantiles(seconds, n=100, method="inclusive")
-                print(f"{name:40} p50 {1e3 * percentiles[49]:6.1f} ms, "
-                      f"p99 {1e3 * percentiles[98]:6.1f} ms", flush=True)
+            forms = {name: request for name, request in list_forms(cluster, client)
+                     if re.search(options.forms, name)}
+            # The forms take turns, so that compaction and other programs slow all of them alike.
+            rounds = [[time_request(request, keys, options.size) for request in forms.values()]
+                      for _ in range(WARMUP_ROUNDS + options.samples)]
+    for name, seconds in zip(forms, zip(*rounds[WARMUP_ROUNDS:])):
+        percentiles = statistics.quantiles(seconds, n=100, method="inclusive")
+        print(f"{name:40} p50 {1e3 * percentiles[49]:6.1f} ms, p99 {1e3 * percentiles[98]:6.1f} ms")
 
 
 if __name__ == "__main__":
