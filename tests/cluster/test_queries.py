@@ -151,13 +151,15 @@ def test_http_filters_selects_and_groups(parcels):
         assert request_scan(parcels, **parameters)[0] == 400
 
 
-def test_http_refuses_groups_that_exceed_its_memory(start_cluster):
+def test_http_refuses_groups_that_exceed_its_timeout_or_memory(start_cluster):
     cluster = start_cluster(http=True, server_options=["--memory-limit", "256MiB"])
     import_records(cluster, [{"key": f"{index:06}", "value": "1"} for index in range(300_000)])
 
-    def request_groups(end):
-        return send_request(cluster.nodes[0], "GET", "/v1/records", {"group_by": "key", "to": end})
+    def request_groups(end, **parameters):
+        return send_request(cluster.nodes[0], "GET", "/v1/records",
+                            {"group_by": "key", "to": end, **parameters})
 
+    assert request_groups("3", timeout="1ms")[0] == 503
     status, body = request_groups("3")
     assert status == 400 and "the memory that this node has" in body["message"]
     # Together these exceed the budget, so some wait for it.
