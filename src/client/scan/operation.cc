@@ -403,6 +403,8 @@ class ScanOperation final : public Operation {
       // The consumer may still be on the stack.
       context_.runtime.Defer(guard_.Wrap([this, should_continue] {
         if (!should_continue) return EndScan(Status::Ok());
+        // Advance would deliver the next batch instead, if that is ready.
+        if (stop_token_.stop_requested() && !IsComplete()) return EndScan(MakeStoppedStatus());
         is_consumer_busy_ = false;
         ResetDeadline();
         Advance();

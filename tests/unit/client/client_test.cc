@@ -121,6 +121,22 @@ TEST_F(ThreadedClientTest, StoppedQueryStreamResumesWithItsConditions) {
   EXPECT_EQ(end.status.code(), StatusCode::kInvalidArgument);
 }
 
+TEST_F(ThreadedClientTest, StopRequestEndsAStreamWhoseNextBatchIsReady) {
+  const std::unique_ptr<Client> client = OpenClient();
+  std::stop_source stop_source;
+  int batch_count = 0;
+  const ScanEnd end =
+      client->ScanStream({.stop_token = stop_source.get_token()}, [&](const ScanResult& /*batch*/) {
+        ++batch_count;
+        EXPECT_TRUE(client->Scan({}));  // The stream receives its next records meanwhile.
+        stop_source.request_stop();
+        return true;
+      });
+  EXPECT_EQ(batch_count, 1);
+  EXPECT_EQ(end.status.code(), StatusCode::kUnavailable);
+  EXPECT_EQ(end.resume.value_or(ScanOptions()).from, "b");
+}
+
 TEST_F(ThreadedClientTest, DestructorWaitsForQueriesWithOneDecodeThread) {
   std::string streamed_keys;
   std::optional<ScanEnd> stream_end;
