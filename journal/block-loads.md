@@ -90,4 +90,7 @@ with 200 scans/s on three one-core nodes:
 So a loader that can saturate the nodes still takes the largest scans to about 50 ms. The probable cause is that bulk writes yield for a second only once a node is 75% busy, and then saturate it again.
 A rate that follows the busy fraction was not tried.
 
-Nine nodes that started with one bucket took 60 million records with 691 splits and 32 handoffs. Over 99.9% were stored as blocks, and the nodes' disk use differed by 6%.
+Nine nodes that started with one bucket took 60 million records in 49 s on the busy machine, with 691 splits and 32 handoffs. 99.9% were stored as blocks, and the nodes' disk use differed by 6%.
+
+With 200 Mbit/s links (`bench/bulk_loaders.py --threads 5 --records 6000000`, one run), four loaders stored 425,000 records/s and 256 stored 300,000. Earlier runs without blocks, on 16 threads,
+gave 104,000 and 98,000. So both gain, but many loaders now reach only 71% of the rate of few; the cause was not examined.
