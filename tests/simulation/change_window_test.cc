@@ -194,6 +194,30 @@ TEST_F(ChangeWindowTest, RefusesTheCursorOfAnotherSelectionOrCluster) {
   expect_refusal(client_, {.cursor = client::EncodeCursor(cursor)}, "belongs to cluster");
 }
 
+TEST(ChangeWindowLatencyTest, AsksTheGroupsOfAWideRangeInParallel) {
+  SimCluster cluster(
+      {.node_count = 24, .settings = {{"bucket-capacity", "4KiB"}, {"placement", "scatter"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(30s);
+  ASSERT_TRUE(PutRecords(cluster.AddClient(), {.record_count = 2000, .value_bytes = 100}).ok());
+  cluster.world().RunFor(30s);
+  ChangeMirror first_run(cluster.AddClient(), {});
+  ASSERT_TRUE(first_run.ApplyWindow().ok());
+  for (std::size_t index = 0; index < cluster.node_count(); ++index) {
+    cluster.machine(index).disk().SetLatency(10ms, 10ms);
+  }
+
+  // This client receives no record from which it could learn the rate of its link.
+  ChangeMirror mirror(cluster.AddClient(), {.cursor = first_run.cursor()});
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(mirror.ApplyWindow().ok());
+  cluster.world().RunFor(100ms);
+  const std::uint64_t entry_count = cluster.world().GetProbeCount("changes.clock_proposed");
+  const TimePoint start_time = cluster.world().Now();
+  ASSERT_TRUE(mirror.ApplyWindow().ok());
+  EXPECT_GE(cluster.world().GetProbeCount("changes.clock_proposed") - entry_count, 20);
+  EXPECT_LT((cluster.world().Now() - start_time) / 1ms, 70);
+}
+
 TEST(ChangeWindowUpgradeTest, IsRefusedUntilFinalizedAndThenHasEarlierRecords) {
   SimCluster cluster({.starts_finalized = false});
   ASSERT_TRUE(cluster.Initialize().ok());

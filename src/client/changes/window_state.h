@@ -23,6 +23,7 @@ class WindowState {
   WindowState(const ChangeCursor& cursor, bool has_copy, TimePoint start_time)
       : cursor_(cursor), has_copy_(has_copy), start_time_(start_time) {}
 
+  bool is_incremental() const { return cursor_.min_commit_time != 0; }
   void FillRequest(TimePoint now, wire::WindowRequest& request) const;
   // Call it for each piece that may cover a key. An error ends the window.
   Status AddPiece(const wire::ScanPiece& piece);

@@ -20,6 +20,10 @@ constexpr std::size_t kStripeBytes = std::size_t{480} << 10;
 constexpr std::size_t kMaxRegionsForStriping = 2;
 // The request of a change window may first wait for a log entry, on whichever replica.
 constexpr Duration kWindowHedgeDelay = std::chrono::milliseconds(60);
+// Most groups have no change for an incremental window. If all have, this many replies of
+// kMinReplyBytes take the default timeout on a link of 3.4 Mbit/s.
+constexpr std::size_t kMaxRequestsForEmptyReplies = 32;
+constexpr std::size_t kMaxNearlyEmptyReplyBytes = kMinReplyBytes / 8;
 
 // Returns how many of the next `record_limit` records the slots of `regions` are unlikely to
 // exceed.
@@ -52,7 +56,14 @@ void ScanFetcher::SwitchToLargeBudget() {
   if (std::exchange(budget_, large) != large) has_used_budget_ = false;
 }
 
-bool ScanFetcher::HasRoomForRequest() const {
+bool ScanFetcher::ExpectsEmptyReply(bool is_stripe) const {
+  return options_.window != nullptr && options_.window->is_incremental() && !is_stripe &&
+         recent_reply_bytes_ <= kMaxNearlyEmptyReplyBytes;
+}
+
+bool ScanFetcher::HasRoomForRequest(bool is_stripe) const {
+  if (ExpectsEmptyReply(is_stripe))
+    return requests_.size() + planner_.planned_count() < kMaxRequestsForEmptyReplies;
   const TransferWindow& window = context_.reads.stream_transfers;
   const std::size_t max_count = std::min(kMaxRequests, budget_->capacity_bytes() / kMinReplyBytes);
   return requests_.size() + planner_.planned_count() < max_count &&
@@ -63,7 +74,7 @@ bool ScanFetcher::HasRoomForRequest() const {
 // Retries and hedges have budgets of their own. If they used this one, the scans of an unreachable
 // range would fill it.
 void ScanFetcher::PlanSegment(const ScanSegment& segment, TimePoint deadline) {
-  if (&segment != &coverage_.front() && !HasRoomForRequest()) return;
+  if (&segment != &coverage_.front() && !HasRoomForRequest(segment.history.is_stripe)) return;
   if (segment.history.is_stripe || stats_.counters().wire_bytes > kMaxReplyBytes)
     SwitchToLargeBudget();
   if (segment.history.retry.failure_count == 0 && !budget_->HasRoom(deadline)) {
@@ -95,8 +106,9 @@ bool ScanFetcher::SendRound(std::uint64_t record_limit, TimePoint deadline) {
   for (const PlannedRequest& plan : round) recipients.insert(plan.target.id);
   for (PlannedRequest& plan : round) {
     if (has_room || plan.is_repeated) {
-      wire::ScanRequest message =
-          BuildMessage(plan, record_limit, max_bytes, is_narrow && !plan.is_stripe);
+      wire::ScanRequest message = BuildMessage(
+          plan, record_limit, ExpectsEmptyReply(plan.is_stripe) ? kMinReplyBytes : max_bytes,
+          is_narrow && !plan.is_stripe);
       SendRequest(std::move(plan), std::move(message), recipients);
       continue;
     }
@@ -176,7 +188,7 @@ void ScanFetcher::SendRequest(PlannedRequest plan, wire::ScanRequest message,
   has_used_budget_ = true;
   PendingRequest& request = requests_[plan.id];
   if (!plan.is_repeated) request.reservation = budget_->Reserve(message.max_bytes());
-  if (options_.is_stream)
+  if (options_.is_stream && !ExpectsEmptyReply(plan.is_stripe))
     request.transfer = context_.reads.stream_transfers.Reserve(message.max_bytes());
   request.call = std::make_shared<ScanCall>(context_, std::move(plan), std::move(term_check));
   request.call->Send(message, options_.timeout, reply_guard_.Wrap([this](const auto&... outcome) {
@@ -203,6 +215,7 @@ void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,
   if (status.ok()) {
     stats_.timeline().AttributeReply(times, reply, now);
     if (plan.is_stripe) planner_.RecordStripeReply(plan.target.id, times.send_time, now);
+    recent_reply_bytes_ = (3 * recent_reply_bytes_ + attachment.size()) / 4;
     if (transfer) {
       // The reply to a filter may have no block, and then only its other bytes open the window.
       context_.reads.stream_transfers.RecordReply(

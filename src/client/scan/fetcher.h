@@ -48,7 +48,9 @@ class ScanFetcher {
   bool IsLarge() const { return budget_ == &context_.reads.large_scan_budget; }
   void SwitchToLargeBudget();
   // Returns whether the current round may get a further request.
-  bool HasRoomForRequest() const;
+  bool HasRoomForRequest(bool is_stripe) const;
+  // Whether the request needs no share of the client's link, which empty replies cannot measure.
+  bool ExpectsEmptyReply(bool is_stripe) const;
   wire::ScanRequest BuildMessage(const PlannedRequest& plan, std::uint64_t record_limit,
                                  std::size_t max_bytes, bool asks_for_stripes) const;
   void LimitForwardedReply(const PlannedRequest& plan, wire::ScanRequest& message);
@@ -75,6 +77,7 @@ class ScanFetcher {
   bool has_used_budget_ = false;
   bool is_round_over_budget_ = false;
   std::size_t forwarded_miss_count_ = 0;
+  std::size_t recent_reply_bytes_ = 0;  // A moving average of the attachments.
   // Invariant: between rounds, every requested segment has its request here.
   std::map<std::uint64_t, PendingRequest> requests_;
   CallbackGuard reply_guard_;
