@@ -7,6 +7,7 @@
 
 #include <deque>
 
+#include "protocol/frame.h"
 #include "simulation/harness/route_load.h"
 
 namespace rpstore {
@@ -41,14 +42,18 @@ class HotRouteTest : public testing::TestWithParam<FleetSize> {
     cluster_.world().network().SetConditions({.min_latency = microseconds(700),
                                               .max_latency = microseconds(2000),
                                               .extra_connect_delay = milliseconds(30)});
-    const int slowdown = GetParam().slowdown;
-    for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
-      cluster_.machine(index).cpu().SetCosts({.per_packet = slowdown * microseconds(100),
-                                              .per_frame = slowdown * microseconds(5),
-                                              .per_byte = slowdown * Duration(25),
-                                              .per_connection = slowdown * microseconds(200),
-                                              .per_log_sync = microseconds(400)});
-    }
+    for (std::size_t index = 0; index < cluster_.node_count(); ++index) ScaleCpuCosts(index, 1);
+  }
+
+  void ScaleCpuCosts(std::size_t node_index, int factor) {
+    const int slowdown = factor * GetParam().slowdown;
+    cluster_.machine(node_index)
+        .cpu()
+        .SetCosts({.per_packet = slowdown * microseconds(100),
+                   .per_frame = slowdown * microseconds(5),
+                   .per_byte = slowdown * Duration(25),
+                   .per_connection = slowdown * microseconds(200),
+                   .per_log_sync = microseconds(400)});
   }
 
   // Starts `count` clients with empty images, evenly over `period`.
@@ -165,6 +170,39 @@ TEST_P(HotRouteTest, LeaderIsPaused) {
   ASSERT_NO_FATAL_FAILURE(StartSteadyLoad(GetParam().client_count));
   cluster_.machine(FindReplicas().at(0)).Pause();
   ExpectRecovery(3);
+}
+
+TEST_P(HotRouteTest, SlowedLeaderHandsItsGroupToAFollower) {
+  ASSERT_NO_FATAL_FAILURE(StartSteadyLoad(GetParam().client_count / 2));
+  ASSERT_EQ(RunSeconds(3).failed_count, 0);
+  const std::size_t leader = FindReplicas().at(0);
+  ScaleCpuCosts(leader, 5);
+  ExpectRecovery(4);
+  EXPECT_NE(FindReplicas().at(0), leader);
+}
+
+TEST_P(HotRouteTest, SaturatedReplicasGetFewLookUpsAndRecoverWithTheirMachines) {
+  constexpr int kSlowSeconds = 3;
+  constexpr int kMaxLookUpsPerSecond = 100;
+  ASSERT_NO_FATAL_FAILURE(StartSteadyLoad(GetParam().client_count / 2));
+  const std::vector<std::size_t> replicas = FindReplicas();
+  int lookup_count = 0;
+  cluster_.world().network().SetFrameFilter(
+      [&](const SimulatedMachine& from, const SimulatedMachine& to, const Slice& frame) {
+        if (to.index() == replicas.at(1) && from.index() < cluster_.node_count() &&
+            DecodeFrame(frame)->header.type == MessageType::kLocate) {
+          ++lookup_count;
+        }
+        return FrameFault{};
+      });
+  for (const std::size_t index : replicas) ScaleCpuCosts(index, 12);
+  RunSeconds(kSlowSeconds);
+  cluster_.world().network().SetFrameFilter(nullptr);
+  EXPECT_GT(lookup_count, 0);
+  EXPECT_LT(lookup_count, kSlowSeconds * kMaxLookUpsPerSecond);
+  for (const std::size_t index : replicas) ScaleCpuCosts(index, 1);
+  RunSeconds(2);
+  ExpectRecovery(1);
 }
 
 TEST_P(HotRouteTest, ZoneOfTheLeaderLosesPower) {

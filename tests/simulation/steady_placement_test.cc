@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "simulation/harness/route_load.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -80,7 +79,7 @@ class OpenLoopOverloadTest : public SteadyPlacementTest,
 TEST_P(OpenLoopOverloadTest, ReadsThatSaturateAGroupSucceedOnceItsBucketsHaveMoved) {
   ScanRoutes(/*cost_per_frame=*/1ms, /*max_pending_count=*/kScanCount);
   EXPECT_GT(GetProbeCount("placement.moved.relieve"), 2);
-  EXPECT_INTERMITTENT_KNOWN_BUG("read-overload-sustains-itself", failed_scan_count_ == 0);
+  EXPECT_EQ(failed_scan_count_, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OpenLoopOverloadTest, testing::Values(1, 9, 51));
