@@ -223,8 +223,9 @@ TEST_F(LostGroupTest, MetricsCountAForgottenGroupUntilRepair) {
   const auto count_alerting_nodes = [&] {
     world_.RunFor(15s);
     return absl::c_count_if(monitors, [](const NodeMonitor* monitor) {
-      return monitor->RenderMetrics().body.find("groups_without_quorum{thread=\"0\"} 1") !=
-             std::string::npos;
+      return prometheus::TextSerializer()
+                 .Serialize(monitor->CollectMetrics())
+                 .find("groups_without_quorum{thread=\"0\"} 1") != std::string::npos;
     });
   };
   EXPECT_EQ(count_alerting_nodes(), 1);

@@ -1,6 +1,7 @@
 // The steps of docs/forced-recovery.md in clusters that are large or have former nodes.
 
 #include <gmock/gmock.h>
+#include <prometheus/text_serializer.h>
 
 #include "http/node_monitor.h"
 #include "protocol/frame.h"
@@ -284,11 +285,13 @@ TEST_F(ForcedRecoveryTest, NodeThatKeepsARangeWithheldIsNamedAndRaisesTheAlert) 
   EXPECT_THAT(client_.Administer("status").value()["unavailable_ranges"].dump(),
               HasSubstr(silent.address() + " does not answer"));
   const std::string alert_input = "groups_without_quorum{thread=\"0\"} 0";
-  EXPECT_THAT(monitor.RenderMetrics().body, testing::Not(HasSubstr(alert_input)));
+  EXPECT_THAT(prometheus::TextSerializer().Serialize(monitor.CollectMetrics()),
+              testing::Not(HasSubstr(alert_input)));
   ASSERT_TRUE(cluster_.HealAll().ok());
   world_.RunFor(60s);
   EXPECT_EQ(client_.Get("key"), "value");
-  EXPECT_THAT(monitor.RenderMetrics().body, HasSubstr(alert_input));
+  EXPECT_THAT(prometheus::TextSerializer().Serialize(monitor.CollectMetrics()),
+              HasSubstr(alert_input));
 }
 
 TEST_F(ForcedRecoveryTest, OwnerlessKeysBeyondTheTimeLimitOfOneSearchRaiseTheAlert) {
@@ -329,11 +332,13 @@ TEST_F(ForcedRecoveryTest, OwnerlessKeysBeyondTheTimeLimitOfOneSearchRaiseTheAle
     split_buckets();  // Empty buckets are merged again.
     world_.RunFor(3s);
   }
-  EXPECT_THAT(monitor.RenderMetrics().body, HasSubstr("groups_without_quorum{thread=\"0\"} 1"));
+  EXPECT_THAT(prometheus::TextSerializer().Serialize(monitor.CollectMetrics()),
+              HasSubstr("groups_without_quorum{thread=\"0\"} 1"));
   world_.network().SetFrameFilter(nullptr);
   ASSERT_EQ(client_.Administer("repair", {{"accept_data_loss", true}}).value()["error"], "");
   world_.RunFor(30s);
-  EXPECT_THAT(monitor.RenderMetrics().body, HasSubstr("groups_without_quorum{thread=\"0\"} 0"));
+  EXPECT_THAT(prometheus::TextSerializer().Serialize(monitor.CollectMetrics()),
+              HasSubstr("groups_without_quorum{thread=\"0\"} 0"));
 }
 
 }  // namespace
