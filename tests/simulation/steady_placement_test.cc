@@ -82,7 +82,7 @@ TEST_P(OpenLoopOverloadTest, ReadsThatSaturateAGroupSucceedOnceItsBucketsHaveMov
   EXPECT_EQ(failed_scan_count_, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, OpenLoopOverloadTest, testing::Values(1, 9, 51));
+INSTANTIATE_TEST_SUITE_P(Seeds, OpenLoopOverloadTest, testing::Values(1, 9, 11, 35, 37, 51));
 
 TEST_F(SteadyPlacementTest, LeaderThatStalledGetsNoLeadershipBackForTwoMinutes) {
   const RouteLoad load(cluster_, 100, 100);
