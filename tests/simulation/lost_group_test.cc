@@ -1,5 +1,7 @@
 // Groups that retire or lose all three disks, and what the other groups may conclude from that.
 
+#include <prometheus/text_serializer.h>
+
 #include "bucket/bucket.pb.h"
 #include "cluster_report/cluster_report.h"
 #include "controller/controller.pb.h"
