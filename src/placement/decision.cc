@@ -271,7 +271,7 @@ void RecordSustainedLoad(const NodeSnapshot& node, NodeHistory& history) {
 // A node that a rising load has saturated would saturate its successor too.
 bool HasLostCapacity(const NodeSnapshot& node, const NodeHistory& history) {
   return node.model.IsSaturated(node.self) &&
-         node.model.GetCountedLoad(node.self) < history.sustained_load;
+         node.model.GetCountedLoad(node.self) < kLoadRiseFactor * history.sustained_load;
 }
 
 std::vector<LeaderTransfer> DecideTransfers(const NodeSnapshot& node, NodeHistory& history,

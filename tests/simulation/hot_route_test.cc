@@ -174,7 +174,7 @@ TEST_P(HotRouteTest, LeaderIsPaused) {
 
 TEST_P(HotRouteTest, SlowedLeaderHandsItsGroupToAFollower) {
   ASSERT_NO_FATAL_FAILURE(StartSteadyLoad(GetParam().client_count / 2));
-  ASSERT_EQ(RunSeconds(3).failed_count, 0);
+  ASSERT_EQ(RunSeconds(10).failed_count, 0);  // The leader learns what load it sustains.
   const std::size_t leader = FindReplicas().at(0);
   ScaleCpuCosts(leader, 5);
   ExpectRecovery(4);
@@ -201,7 +201,7 @@ TEST_P(HotRouteTest, SaturatedReplicasGetFewLookUpsAndRecoverWithTheirMachines) 
   EXPECT_GT(lookup_count, 0);
   EXPECT_LT(lookup_count, kSlowSeconds * kMaxLookUpsPerSecond);
   for (const std::size_t index : replicas) ScaleCpuCosts(index, 1);
-  RunSeconds(2);
+  RunSeconds(3);  // Inserts of the slow period may still time out.
   ExpectRecovery(1);
 }
 
