@@ -445,8 +445,9 @@ def test_live_view_equals_a_scan_after_random_writes(shared_cluster, browser):
     open_query(browser, shared_cluster, "time_zone=UTC", "Enter a route")
     browser.execute_script("""
         const { LiveRoute } = await import("./live_route.js");
-        window.live = new LiveRoute({ route: "mirror", since: "2027-01-08", time_zone: "Asia/Tokyo" },
-                                    ["event=lost"], ["id"]);""")
+        window.live = new LiveRoute(
+          { route: "mirror", since: "2027-01-08", time_zone: "Asia/Tokyo" },
+          ["event=lost"], ["id"]);""")
     for _ in range(10):
         assert browser.execute_script("""
             while (!(await live.readPage()).isComplete);
@@ -463,6 +464,22 @@ def test_live_view_equals_a_scan_after_random_writes(shared_cluster, browser):
                  for second, event in writes.items()]
         shared_cluster.run_command("import", "-", "--overwrite", input_text="\n".join(lines))
         events |= writes
+
+
+def test_live_view_keeps_its_row_limit_and_scroll_position(shared_cluster, browser):
+    import_records(shared_cluster,
+                   [make_scan("board", second, note="x" * 50) for second in range(100_010)])
+    open_query(browser, shared_cluster, "route=board&since=2027-01-08&live=true",
+               "Older ones are omitted")
+    wait_for_text(browser, "read-time", "Live")
+    assert get_text(browser, "query-status").startswith("100,000 records")
+    browser.execute_script("document.getElementById('record-viewport').scrollTop = 24_000")
+    wait_for_text(browser, "records", "P99009")
+    visible_ids = list_cells(browser, 2)
+    import_records(shared_cluster, [make_scan("board", 200_000 + index) for index in range(100)])
+    wait_until(lambda: list_properties(browser, "#record-viewport", "scrollTop") == [26_400],
+               "the table has scrolled by 100 rows")
+    assert list_cells(browser, 2) == visible_ids
 
 
 def test_refresh_keeps_selected_text(shared_cluster, browser):

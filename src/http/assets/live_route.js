@@ -10,7 +10,8 @@ import { convertToKeyTime } from "./times.js";
 
 export const MAX_LIVE_ROWS = 100000;
 // Two outdated times are read in one request unless more rows than this lie between them.
-const MAX_REREAD_ROWS = 500;
+const MAX_GAP_ROWS = 500;
+const MAX_SPAN_ROWS = 5000; // Keeps a request below the size limit of a scan.
 const KEY_TIME_LENGTH = "2027-01-08T06:00:00.000000Z".length;
 
 // Returns the index of the first of `items` for which `isBefore` is false.
@@ -81,11 +82,12 @@ export class LiveRoute {
   }
 
   #groupIntoSpans(times) {
+    const countRows = (first, last) => this.#findRows(first, last).reduce((begin, end) => end - begin);
     const spans = [];
     for (const time of times) {
       const span = spans.at(-1);
-      const [begin, end] = span ? this.#findRows(span.last, time) : [0, Infinity];
-      if (end - begin <= MAX_REREAD_ROWS) span.last = time;
+      const isNear = span && countRows(span.last, time) <= MAX_GAP_ROWS && countRows(span.first, time) <= MAX_SPAN_ROWS;
+      if (isNear) span.last = time;
       else spans.push({ first: time, last: time });
     }
     return spans;

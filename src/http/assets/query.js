@@ -98,7 +98,7 @@ async function searchOnce(query, onResolved, showStatus, signal) {
   const times = onResolved(result);
   Object.assign(current, { result, showResult: () => showRows(result, query, Object.values(times)) });
   const description = current.showResult()(result.description ?? "");
-  setMessage("read-time", `Read at ${formatDate(readTime, time_zone)} (${time_zone}).`, false);
+  setMessage("read-time", `Read at ${formatDate(readTime, time_zone)}.`, false);
 
   const isComplete = !limit || result.count < Number(limit);
   const countText = describeCount(result.count, query, description);
@@ -136,7 +136,7 @@ async function followRoute(query, onResolved, showStatus, signal) {
   const showAge = () => {
     if (signal.aborted) return clearInterval(ageTimer);
     if (!live.readTime) return setMessage("read-time", failure?.message ?? "Still reading the range…", Boolean(failure));
-    const time = `${formatDate(live.readTime, time_zone)} (${time_zone})`;
+    const time = formatDate(live.readTime, time_zone);
     const isStale = Boolean(failure) || Date.now() - live.readTime > MAX_LIVE_AGE_MS;
     setMessage("read-time", isStale ? `Not current: last read at ${time}. Retrying. ${failure?.message ?? ""}` :
       `Live, newest first. Read at ${time}.`, isStale);

@@ -23,4 +23,11 @@ export function getResolvedTimes(description = "") {
   return { since, until };
 }
 
-export const formatDate = (date, timeZone) => date.toLocaleString("sv-SE", { timeZone });
+// Returns such as "2027-01-08 06:00:00 (Europe/Oslo)". A link may name a zone that only the server knows.
+export function formatDate(date, timeZone) {
+  try {
+    return `${date.toLocaleString("sv-SE", { timeZone })} (${timeZone})`;
+  } catch {
+    return formatDate(date, "UTC");
+  }
+}
