@@ -83,6 +83,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [home-node](home-node.md): Fewer connections in a cold start with TLS, and why relays' batches are small.
 - [write-relays](write-relays.md): Relays that batch a hot group's small writes.
 - [relay-count](relay-count.md): Relays only where they combine writes.
+- [saturated-groups](saturated-groups.md): Which messages kept a saturated group saturated, and when a slowed leader hands over.
 - [hot-route-recovery](hot-route-recovery.md): Why a hot route stayed overloaded after a cold start.
 - [spread-policy](spread-policy.md): When to spread and gather a tail, and the relays that this needed.
 - [relays-or-more-groups](relays-or-more-groups.md): Whether hash slots make relays unnecessary.
@@ -167,6 +168,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [fleet-benchmark](fleet-benchmark.md): The unattended fleet benchmark, and its reference run.
 - [fleet-measurements](fleet-measurements.md): What each change gained on the fleet.
 - [fleet-0.5.0-results](fleet-0.5.0-results.md): The figures of 0.5.0 on 60 to 450 servers.
+- [slow-servers](slow-servers.md): Slowing the replicas of the busiest route on real machines.
 - [fleet-with-tls](fleet-with-tls.md): Where the time goes on separate machines with TLS, against a probe that hedges and takes over.
 - [fleet-model](fleet-model.md): Reproducing the fleet's overloads in the simulator.
 
@@ -201,7 +203,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [observer-repeats-repaired-rollback](bug-observer-repeats-repaired-rollback.md): `node confirm-disks` refuses a replica that has caught up after a rollback (open).
 - [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
 - [python-call-ignores-sigint](bug-python-call-ignores-sigint.md): Ctrl-C does not end a blocked Python call before its timeout (open).
-- [read-overload-sustains-itself](bug-read-overload-sustains-itself.md): An open-loop read overload outlasts the handoffs that relieve it (partly fixed).
+- [read-overload-sustains-itself](bug-read-overload-sustains-itself.md): An open-loop read overload outlasts the handoffs that relieve it.
 - [recovered-group-keeps-old-cutoff](bug-recovered-group-keeps-old-cutoff.md): A recovered group briefly refuses old keys although retention is none (open).
 - [recovery-misses-unknown-node](bug-recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
 - [released-address-binds-foreign-cluster](bug-released-address-binds-foreign-cluster.md): One foreign seed wins if another seed has the address of its stopped node (partly fixed).

@@ -1,4 +1,4 @@
-# read-overload-sustains-itself: An open-loop read overload outlasts the handoffs that relieve it (partly fixed)
+# read-overload-sustains-itself: An open-loop read overload outlasts the handoffs that relieve it
 
 **Found by:** a simulation test of load transfers.
 
@@ -8,7 +8,7 @@ On some schedules they stay saturated instead. In three such runs of 60 s, 60 to
 **Cause:** Once some ranges have moved, the client avoids the saturated leader, probably because their quick replies lower its median latency. It reads from a follower, which is just as busy
 and needs a barrier. Leader reads almost stop, and frames between replicas rise from about 500 to 2,000 a second.
 
-**Fix:** A client stays with the leader while all replicas report saturation and the leader has answered in the last 250 ms. A leader that falls silent in such a group is therefore avoided up to that much later.
+**First fix:** A client stays with the leader while all replicas report saturation and the leader has answered in the last 250 ms. A leader that falls silent in such a group is therefore avoided up to that much later.
 
 | Build, seeds 1 to 128 | Schedules with a failed scan | Failed scans of 422,400 |
 |---|---|---|
@@ -23,8 +23,7 @@ The fix thus removes mostly the mild cases.
 [hundreds of needless moves](placement-at-rest.md). Staying with the leader whenever both followers are saturated or suspected failed 4 of the first 24, against 1 for saturation alone.
 The first 24 seeds also suggested that the older build never fails; it does from seed 32 on.
 
-**Open:** Nothing limits the requests that a client has pending at a saturated group. Term checks and barriers also count as no load, and a node that completes no read gossips a busy fraction of 0, so that
-an idle node's sample stays constant. In one traced failure with the leader kept, saturated followers thus looked idle to placement. TiKV's client retries reads on an explicit "server busy" error (tikv/client-go, pull request 990).
-Our nodes refuse a scan only after its timeout, or beyond 2,048 at once.
+**Second fix:** The remaining load was the barriers, with one frame per request and voter. Requests to a voter whose answer is late now [share one frame per tick](saturated-groups.md).
+No schedule of the 128 then fails a scan. With only that change removed, 7 do. A node that completes no request also gossips its busy fraction now, if it receives many messages.
 
-**Tests:** `ReadableLeaderTest.SlowLeaderOfASaturatedGroupIsReadWhileItAnswers`. `OpenLoopOverloadTest` is the expected failure.
+**Tests:** `ReadableLeaderTest.SlowLeaderOfASaturatedGroupIsReadWhileItAnswers` and `OpenLoopOverloadTest`.
