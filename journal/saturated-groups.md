@@ -5,7 +5,7 @@
 On [408 servers](fleet-with-tls.md#408-servers), three servers of the busiest route stayed at 100% for minutes. They handled 5,000 to 7,000 packets a second and completed almost nothing.
 A packet costs those machines over 100 µs before rpstore sees it, so only senders that send less can end that state.
 
-**Wrong guess: that their hosts had slowed them.** Their steal time was 0 to 10% while they were idle or half busy, and about 35% whenever they were saturated. It follows a machine's own load.
+**Wrong guess: that their hosts had slowed them.** Their steal time was 0 to 21% while they were idle or half busy, and about 35% whenever they were saturated. It follows a machine's own load.
 
 **Second wrong guess: scan retries alone.** The three did get 330 to 620 scan requests a second, together twelve times the demand. But under `any-route`, two saturated servers had 8,000 packets
 and 3 scan requests a second. Those packets were in no metric, so nodes now count messages by type.

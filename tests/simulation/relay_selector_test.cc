@@ -139,6 +139,16 @@ TEST_F(RelaySelectorTest, ClientsLeaveAWorkingRelayOnlyForRunningNodes) {
   EXPECT_GE(CountClientsByRelay().size(), kMinRelayCount / 2);
 }
 
+TEST_F(RelaySelectorTest, SaturatedRelayLosesAThirdOfItsClientsWithTheirNextRequest) {
+  RunTraffic(seconds(1));
+  const NodeId saturated_relay = cluster_.node_id(1);
+  for (ClientState& client : clients_) {
+    client.relay = saturated_relay;
+    SendRequest(client, kLatency, StatusCode::kOk);
+  }
+  EXPECT_LT(CountClientsByRelay().at(saturated_relay), clients_.size() * 2 / 3);
+}
+
 TEST_F(RelaySelectorTest, DirectClientsGetOnlyRelaysThatHaveAnswered) {
   std::set<NodeId> stopped_nodes;
   for (std::size_t index = 2; index < cluster_.node_count(); index += 2) {

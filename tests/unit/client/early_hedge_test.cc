@@ -222,6 +222,33 @@ TEST(ReadableLeaderTest, SlowLeaderOfASaturatedGroupIsReadWhileItAnswers) {
   }
 }
 
+TEST(BackloggedGroupTest, LaterScansOfASaturatedGroupAreNeitherHedgedNorRetried) {
+  MockCluster cluster;
+  cluster.AddRecords(10);
+  Duration delay{};
+  int request_count = 0;
+  cluster.scan_hook = [&](MockCluster::ScanExchange& exchange) {
+    ++request_count;
+    exchange.reply.mutable_header()->set_busy_percent(100);
+    exchange.delay = delay;
+  };
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(cluster.Scan({}));
+  delay = milliseconds(2000);
+  int success_count = 0;
+  const auto start_scan = [&] {
+    cluster.client->Scan(
+        {}, [&](const Result<ScanResult>& result) { success_count += result ? 1 : 0; });
+  };
+  start_scan();
+  cluster.world.RunFor(milliseconds(700));  // The scan has asked every replica.
+  request_count = 0;
+  for (int count = 0; count < 5; ++count) start_scan();
+  cluster.world.RunFor(milliseconds(1200));
+  EXPECT_EQ(request_count, 5);
+  cluster.world.RunFor(milliseconds(3000));
+  EXPECT_EQ(success_count, 6);
+}
+
 TEST(LateAnswerTest, NodeIsAvoidedForLongerAfterEachSeparateStall) {
   SimulatedWorld world(1);
   const Runtime& runtime = world.AddMachine().StartProcess();

@@ -97,6 +97,7 @@ void MockCluster::StartNode(std::size_t node_index) {
     wire::LocateRequest request;
     RP_CHECK(incoming.ParseBody(request));
     wire::LocateReply reply;
+    reply.set_is_leader_active(is_leader_active);
     AddAdjustment(KeyRange::ForKey(request.key()), false, *reply.mutable_header());
     transport.Reply(incoming.reply_token, reply, {});
   });

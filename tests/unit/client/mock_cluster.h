@@ -74,6 +74,7 @@ class MockCluster {
   std::map<std::string, std::string> records;
   Image buckets{1 << 20};
   bool transient = false;
+  bool is_leader_active = false;    // According to every look-up.
   std::size_t execution_count = 0;  // Of mutations, without deduplicated retries.
   std::function<void(ScanExchange&)> scan_hook = [](ScanExchange&) {};
   std::uint64_t min_applied_index = 0;  // Of every term confirmation.

@@ -209,6 +209,21 @@ TEST(ClientWriteTest, SlowLeaderReceivesNoDuplicate) {
   EXPECT_EQ(request_count, 1);
 }
 
+TEST(ClientWriteTest, WriteIsResentWithinHalfOfItsTimeoutOnlyIfNoPollFindsTheLeaderActive) {
+  for (const bool is_leader_active : {true, false}) {
+    MockCluster cluster;
+    ASSERT_TRUE(cluster.Put("a", "0").ok());
+    cluster.is_leader_active = is_leader_active;
+    int request_count = 0;
+    cluster.write_hook = [&](auto&&...) {
+      ++request_count;
+      return Script{.delay = milliseconds(2000)};
+    };
+    EXPECT_TRUE(cluster.Put("a", "1").ok());
+    EXPECT_EQ(request_count == 1, is_leader_active) << request_count;
+  }
+}
+
 TEST(ClientWriteTest, RetryBudgetBoundsTheLoadOnAnOverloadedLeader) {
   constexpr std::size_t kWriteCount = 2000;
   MockCluster cluster;
