@@ -17,7 +17,11 @@ _CONFIGURATION = """<yandex>
   <listen_host>127.0.0.1</listen_host><http_port>{port}</http_port>
   <keep_alive_timeout>600</keep_alive_timeout>
   <path>{directory}/</path><mark_cache_size>1073741824</mark_cache_size>
-  <profiles><default><max_threads>{thread_count}</max_threads></default></profiles>
+  <profiles><default><max_threads>{thread_count}</max_threads>
+    <use_uncompressed_cache>1</use_uncompressed_cache>
+    <merge_tree_max_rows_to_use_cache>100000000</merge_tree_max_rows_to_use_cache>
+  </default></profiles>
+  <uncompressed_cache_size>1073741824</uncompressed_cache_size>
   <users><default><password/><profile>default</profile><quota>default</quota>
     <networks><ip>127.0.0.1</ip></networks></default></users>
   <quotas><default/></quotas>
