@@ -12,6 +12,7 @@ constexpr std::size_t kDecodedRowsPerAssembledRow = 3;
 constexpr std::uint64_t kCostPerBlock = 1000;
 constexpr std::uint64_t kCostPerDecodedRow = 30;
 constexpr std::uint64_t kCostPerAssembledField = 12;
+constexpr std::uint64_t kCostPerStringByte = 3;  // Long strings are compressed.
 constexpr std::uint64_t kEncodedBytesPerCost = 8;
 constexpr std::uint64_t kDecodedBytesPerCost = 2;
 
@@ -29,6 +30,7 @@ bool BlockReader::Open(const BlockHeader& header, bool uses_columns) {
   if (!has_columns()) {
     DecodeEntries(Decoded::kEntries);
   } else if (view_.Open(header)) {
+    cost_ += view_.string_bytes() * kCostPerStringByte;
     GrowBuffer(key_buffer_, view_.keys().max_row_bytes);
     for (const FieldList& shape : view_.value_shapes()) {
       if (!shape.rows.empty()) GrowBuffer(value_buffer_, shape.max_row_bytes);

@@ -18,6 +18,7 @@
 #include "runtime/posix_file_system.h"
 #include "runtime/reactor.h"
 #include "runtime/tcp/tcp_network.h"
+#include "runtime/usable_cores.h"
 #include "runtime/worker_pool.h"
 
 namespace rpstore {
@@ -44,7 +45,9 @@ class AsioEventLoop final : public EventLoop {
         pools_{CreatePool("rpstore-log", 1, 0),
                CreatePool("rpstore-read", options.foreground_workers, 0),
                CreatePool("rpstore-compact", options.background_workers, kBackgroundNiceIncrement),
-               CreatePool("rpstore-query", options.foreground_workers, kBackgroundNiceIncrement)} {}
+               CreatePool("rpstore-query",
+                          std::min<std::size_t>(options.foreground_workers, CountUsableCores()),
+                          kBackgroundNiceIncrement)} {}
 
   ~AsioEventLoop() override {
     for (auto& pool : pools_) pool = nullptr;

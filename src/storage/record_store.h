@@ -39,6 +39,8 @@ struct ReadOptions {
   // and without tombstones. Older partitions, tables and blocks are skipped without I/O. The byte
   // bounds apply to the other blocks, so an empty result may cover only a part of the range.
   std::optional<CommitTime> changed_after;
+  // A large read copies even cached blocks on a WorkClass::kQuery worker, not on the event loop.
+  bool has_low_priority = false;
   // A read has at least one block of each run, whatever `max_bytes` is. If some hold large values,
   // this receives their raw size before they are fetched. False fails the read with kOverloaded.
   std::function<bool(std::uint64_t)> admit_large_blocks;

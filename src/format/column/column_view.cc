@@ -78,6 +78,7 @@ bool ColumnView::Open(const BlockHeader& header) {
   const auto sections = ReadPayloadSections(header, memory_.emplace(scratch_.get(), kScratchBytes));
   if (!sections) return false;
   raw_bytes_ = header.raw_bytes;
+  string_bytes_ = sections->strings.size();
   ByteReader columns(sections->columns);
   ByteReader strings(sections->strings);
   keys_.rows = std::span(kAllRows).first(header.entry_count);

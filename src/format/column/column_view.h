@@ -56,6 +56,7 @@ class ColumnView {
   FieldList& keys() { return keys_; }
   // All shapes but that of the tombstones. Only those with rows have valid fields.
   std::span<FieldList> value_shapes() { return std::span(shapes_).subspan(kTombstoneShape + 1); }
+  std::size_t string_bytes() const { return string_bytes_; }
   // The encoded shape indexes of all rows.
   std::string_view encoded_shapes() const { return encoded_shapes_; }
 
@@ -83,6 +84,7 @@ class ColumnView {
   const std::unique_ptr<std::byte[]> scratch_;
   std::optional<ScratchArena> memory_;
   std::size_t raw_bytes_ = 0;
+  std::size_t string_bytes_ = 0;
   FieldList keys_;
   std::array<FieldList, kMaxShapes> shapes_;
   std::string_view encoded_shapes_;

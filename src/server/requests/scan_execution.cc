@@ -270,6 +270,8 @@ void ScanExecution::ReadParts() {
       DescribeBuckets(part, {}, nullptr);
     } else {
       ReadOptions options = budget_;
+      // A pending read would shrink the budgets of further parts.
+      options.has_low_priority = query_ && parts_.size() == 1;
       // The pending reads together stay within twice the remaining budget.
       if (pending_read_count_++ > 0) options.max_bytes = 1 + budget_.max_bytes / kMaxPendingReads;
       options.admit_large_blocks = [this, &part](std::uint64_t size_bytes) {

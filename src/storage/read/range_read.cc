@@ -147,6 +147,20 @@ void CutChangedRecords(StoreContext& context, ReadResult result, const ReadOptio
   RunReadStep(context, std::move(result), cut, std::move(done));
 }
 
+// FetchRuns, after a query worker has read what is cached. It leaves any error to FetchRuns.
+void FetchRunsAtLowPriority(StoreContext& context, BlockFetch fetch, const KeyFilter& filter,
+                            Callback<Result<std::vector<BlockRun>>> done) {
+  context.RunJob(
+      WorkClass::kQuery,
+      [fetch = std::move(fetch)]() mutable {
+        std::ignore = fetch.Fetch(IoMode::kCachedOnly);
+        return std::move(fetch);
+      },
+      [&context, filter, done = std::move(done)](BlockFetch fetched) mutable {
+        FetchRuns(context, std::move(fetched), filter, std::move(done));
+      });
+}
+
 void ReadSources(StoreContext& context, std::span<const ReadSource> sources, const KeyRange& range,
                  const KeyFilter& filter, const ReadOptions& options,
                  Callback<Result<ReadResult>> done) {
@@ -168,7 +182,9 @@ void ReadSources(StoreContext& context, std::span<const ReadSource> sources, con
                        fetch.inner_raw_bytes() <= kMaxCompressedCutBytes / 2;
   const bool is_stopped_by_limit = is_cut && options.limit != 0 && plan.covered != range;
   const bool is_small = fetch.raw_bytes() <= kMaxInlineChangedBytes;
-  FetchRuns(
+  const auto fetch_runs =
+      options.has_low_priority && !can_decode ? FetchRunsAtLowPriority : FetchRuns;
+  fetch_runs(
       context, std::move(fetch), filter,
       [&context, plan = std::move(plan), options, is_small, is_cut, may_cut, is_stopped_by_limit,
        done = std::move(done)](Result<std::vector<BlockRun>> runs) mutable {
