@@ -156,8 +156,9 @@ def measure_interference(client: QueryClient, other_client: QueryClient, round_c
     """Times plain scans of 5,000 records while another client repeats a heavy scan."""
     probe = {"route": PARCEL_ROUTE, "records": 5000, "pause_us": 1000}
     parcels = {"route": PARCEL_ROUTE, "records": LARGE_RANGE}
-    loads = {"nothing": {}, "plain scans": parcels, "filters": {**parcels, **ONE_PERCENT},
-             "parsing filters": {**ONE_PERCENT, "route": "optional-members", "records": 95_000}}
+    loads: dict[str, Json] = {
+        "nothing": {}, "plain scans": parcels, "filters": {**parcels, **ONE_PERCENT},
+        "parsing filters": {**ONE_PERCENT, "route": "optional-members", "records": 95_000}}
     percentiles: dict[str, list[str]] = {name: [] for name in loads}
     with ThreadPoolExecutor(1) as executor:
         for name, load in list(loads.items()) * round_count:

@@ -130,10 +130,10 @@ std::span<RowIndex> BlockEvaluator::FilterByKey(const Predicate& predicate, cons
                                                 bool keeps_undecided, std::span<RowIndex> indexes) {
   reader_.PrepareKeys(indexes.size());
   reader_.AddCost(indexes.size() * kCostPerPredicate);
-  const auto removed = std::ranges::remove_if(indexes, [&](RowIndex index) {
+  const auto end = std::remove_if(indexes.begin(), indexes.end(), [&](RowIndex index) {
     return !predicate.MatchesKey(reader_.ReadKey(shape.rows[index])).value_or(keeps_undecided);
   });
-  return {indexes.begin(), removed.begin()};
+  return {indexes.begin(), end};
 }
 
 void BlockEvaluator::ParseRows(FieldList& shape, std::span<const RowIndex> indexes) {

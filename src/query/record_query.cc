@@ -48,9 +48,9 @@ Result<std::shared_ptr<const RecordQuery>> RecordQuery::Create(
     if (!predicate) return MakeError(predicate.error());
     query->predicates_.push_back(std::move(*predicate));
   }
-  std::ranges::stable_partition(query->predicates_, [](const Predicate& predicate) {
-    return predicate.source().kind == Kind::kMember;
-  });
+  std::stable_partition(
+      query->predicates_.begin(), query->predicates_.end(),
+      [](const Predicate& predicate) { return predicate.source().kind == Kind::kMember; });
   query->conditions_ = std::move(conditions);
   query->members_ = std::move(members);
   if (const auto& names = query->members_)

@@ -108,10 +108,10 @@ class ReplyBuilder {
   void AssembleRuns() {
     if (budget_.reverse) std::ranges::reverse(added_blocks_);
     result_.runs.resize(runs_.size());
-    for (AddedBlock& block : added_blocks_) {
+    for (const AddedBlock& block : added_blocks_) {
       BlockRun& run = result_.runs[block.run_index];
       if (run.blocks.empty()) run.clip = runs_[block.run_index].clip.Intersect(result_.covered);
-      run.blocks.push_back(mode_ == Mode::kProject ? std::move(block.projected) : *block.stored);
+      run.blocks.push_back(mode_ == Mode::kProject ? block.projected : *block.stored);
     }
     std::erase_if(result_.runs, [](const BlockRun& run) { return run.clip.empty(); });
   }
