@@ -38,6 +38,9 @@ wheel: test-packages
 	rm -f dist/rpstore-*.whl
 	$(PYTHON) -m pip wheel --quiet --no-build-isolation --no-deps --wheel-dir dist .
 
+build/seaweedfs:
+	scripts/fetch_seaweedfs.sh $@
+
 build/promtool:
 	scripts/fetch_promtool.sh $@
 

@@ -130,6 +130,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 
 ## Interfaces and operator commands
 
+- [backup-chains](backup-chains.md): Incremental and sharded backups without coordination, and S3.
 - [import-export](import-export.md): Import, export, backup and restore.
 - [misread-input](misread-input.md): CSV, times and bounds that gave a wrong result without an error.
 - [memory-limit](memory-limit.md): Resident memory under combined load, and why a limit below 256 MiB is refused.

@@ -24,7 +24,8 @@ STAGES = (
           "scripts/build.sh release rpstore rpstore_shared _native client_benchmark"
           " faulty_scan_node tcp_floor", is_critical=True),
     Stage("packages",
-          "make --silent --assume-old=optimized DEB_BUILD=build/release deb wheel build/promtool",
+          "make --silent --assume-old=optimized DEB_BUILD=build/release deb wheel build/promtool"
+          " build/seaweedfs",
           ("programs",), is_critical=True),
     Stage("previous-release", "scripts/build_previous_release.sh", is_critical=True),
     Stage("cluster",

@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 
 #include "base/error.h"
+#include "cli/chain_commands.h"
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/operator/admin_client.h"
@@ -11,6 +12,7 @@
 #include "membership/cluster_settings.h"
 #include "transfer/backup.h"
 #include "transfer/bulk_writer.h"
+#include "transfer/change_format.h"
 #include "transfer/restore.h"
 #include "transfer/salvage_merge.h"
 #include "transfer/time_parsing.h"
@@ -25,16 +27,26 @@ std::string DescribeBackup(const BackupSummary& summary) {
 }
 
 struct BackupArguments {
-  std::string directory;
+  std::string target;
+  std::optional<std::string> shard;
+  bool is_incremental = false;
   ByteSize part_size{BackupOptions().part_bytes};
 };
 
 Status RunBackup(Client& client, const BackupArguments& arguments) {
+  const Result<Shard> shard = ParseShard(arguments.shard.value_or("0/1"));
+  if (!shard) return shard.error();
+  const Result<BackupTarget> target = OpenBackupTarget(arguments.target);
+  if (!target) return target.error();
+  if (target->has_chain || arguments.shard || arguments.is_incremental) {
+    return RunChainBackup(client, *target->store,
+                          {*shard, arguments.is_incremental, arguments.part_size.bytes});
+  }
   const auto report_resume = [](const BackupSummary& summary) {
     PrintDiagnostic(fmt::format("Resuming a backup of {}", DescribeBackup(summary)));
   };
   const Result<BackupSummary> summary =
-      CreateBackup(client, arguments.directory,
+      CreateBackup(client, arguments.target,
                    {arguments.part_size.bytes, report_resume, ProgressPrinter("copied")});
   if (!summary) return summary.error();
   fmt::print("Backup complete: {}\n", DescribeBackup(*summary));
@@ -42,10 +54,11 @@ Status RunBackup(Client& client, const BackupArguments& arguments) {
 }
 
 struct RestoreArguments {
-  std::string directory;
+  std::string target;
   std::optional<std::string> base_directory;
-  std::optional<std::string> from;
-  std::optional<std::string> to;
+  ScanQuery query;
+  std::optional<std::string> shard;
+  std::optional<std::string> as_of;
   Base64Bounds base64_bounds;
   SlotMaskOption slot_mask;
   bool verify_only = false;
@@ -64,9 +77,7 @@ Status ReportExpiredRecords(Client& client, const RestoreSummary& summary) {
   const std::string period = values.value("retention", "none");
   ClusterSettings settings;
   RP_RETURN_IF_ERROR(settings.SetValue("retention", period));
-  RP_RETURN_IF_ERROR(CheckExpiredRecords(
-      summary, settings.retention,
-      std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now())));
+  RP_RETURN_IF_ERROR(CheckExpiredRecords(summary, settings.retention, GetCurrentTime()));
   return WriteChangeSummary(fmt::format(
       "`retention` is {}. To restore them too, lengthen it and repeat the command\n", period));
 }
@@ -148,21 +159,68 @@ Status RunMerge(Client& client, const VerifiedBackup& backup, const std::string&
   return summary.writes.may_have_stored ? MakePartialWriteStatus(status) : status;
 }
 
-Status RunRestore(Client& client, RestoreArguments arguments) {
-  RestoreOptions& options = arguments.options;
-  RP_RETURN_IF_ERROR(arguments.base64_bounds.Decode(arguments.from, arguments.to));
-  options.range = {arguments.from.value_or(""), arguments.to.value_or(GetEndKey())};
-  if (options.range.empty()) {
+Result<Timestamp> ParseAsOf(const std::string& text, const ScanQuery& query, Timestamp now) {
+  const Result<absl::TimeZone> zone = ParseTimeZone(query.time_zone);
+  if (!zone) return MakeError(zone.error());
+  const Result<TimeFormat> format = ParseTimeFormat(query.time_format);
+  if (!format) return MakeError(format.error());
+  const Result<Timestamp> time =
+      ParseTimestamp(text, {.format = *format, .zone = *zone, .now = now});
+  if (!time) return MakeError(time.error().AddContext("--as-of"));
+  PrintDiagnostic(
+      fmt::format("Looking for the last point at or before {}", FormatTimestamp(*time, *zone)));
+  return *time;
+}
+
+Status ResolveRestoreArguments(const RestoreArguments& arguments, PointRestoreArguments& resolved) {
+  ScanQuery query = arguments.query;
+  RP_RETURN_IF_ERROR(arguments.base64_bounds.Decode(query.from, query.to));
+  if (const KeyRange bounds{query.from.value_or(""), query.to.value_or(GetEndKey())};
+      bounds.empty()) {
     return MakeStatus(StatusCode::kInvalidArgument, "--from must precede --to, but the range is {}",
-                      options.range.ToString());
+                      bounds.ToString());
   }
+  const Timestamp now = GetCurrentTime();
+  const Result<ResolvedScanQuery> scan = ResolveScanQuery(query, now);
+  if (!scan) return scan.error();
+  const Result<Shard> shard = ParseShard(arguments.shard.value_or("0/1"));
+  if (!shard) return shard.error();
   const Result<SlotMask> slots = arguments.slot_mask.Decode();
   if (!slots) return slots.error();
-  if (!slots->IsAll() && arguments.base_directory) {
+  if (arguments.as_of) {
+    const Result<Timestamp> time = ParseAsOf(*arguments.as_of, query, now);
+    if (!time) return time.error();
+    resolved.as_of = *time;
+  }
+  if (!scan->time_range_description.empty()) {
+    PrintDiagnostic(fmt::format("Selecting {}", scan->time_range_description));
+  }
+  const ScanOptions& options = scan->options;
+  resolved.selection = {
+      {options.from, options.to.value_or(GetEndKey())}, options.routes, *shard, *slots};
+  resolved.overwrite = arguments.options.overwrite;
+  resolved.verify_only = arguments.verify_only;
+  return Status::Ok();
+}
+
+Status RestorePoint(Client& client, ObjectStore& store, const PointRestoreArguments& arguments) {
+  const Result<RestoreSummary> summary = RunPointRestore(client, store, arguments);
+  if (!summary) return summary.error();
+  Status status = summary->error;
+  if (status.ok()) status = ReportExpiredRecords(client, *summary);
+  if (status.ok()) status = MakeConflictStatus(summary->conflict_count);
+  return summary->may_have_stored ? MakePartialWriteStatus(status) : status;
+}
+
+Status RestorePlainBackup(Client& client, const RestoreArguments& arguments,
+                          const chain::Selection& selection) {
+  RestoreOptions options = arguments.options;
+  options.range = selection.range;
+  options.slots = selection.slots;
+  if (!options.slots.IsAll() && arguments.base_directory) {
     return {StatusCode::kInvalidArgument, "--slot-mask cannot be combined with --base"};
   }
-  options.slots = *slots;
-  const Result<VerifiedBackup> backup = OpenBackup(arguments.directory, options.range);
+  const Result<VerifiedBackup> backup = OpenBackup(arguments.target, options.range);
   if (!backup) return backup.error();
   if (arguments.verify_only) {
     fmt::print("Backup intact: {}\n", DescribeBackup(backup->summary));
@@ -178,10 +236,29 @@ Status RunRestore(Client& client, RestoreArguments arguments) {
   return summary->may_have_stored ? MakePartialWriteStatus(status) : status;
 }
 
+Status RunRestore(Client& client, const RestoreArguments& arguments) {
+  PointRestoreArguments resolved;
+  RP_RETURN_IF_ERROR(ResolveRestoreArguments(arguments, resolved));
+  const Result<BackupTarget> target = OpenBackupTarget(arguments.target);
+  if (!target) return target.error();
+  if (!target->has_chain && !resolved.selection.routes && !arguments.shard && !arguments.as_of) {
+    return RestorePlainBackup(client, arguments, resolved.selection);
+  }
+  if (arguments.base_directory || arguments.options.first_part > 0) {
+    return {
+        StatusCode::kInvalidArgument,
+        "--base and --from-part apply only to a plain backup, without routes, --shard and --as-of"};
+  }
+  return RestorePoint(client, *target->store, resolved);
+}
+
 void AddBackupCommand(Command command) {
   const auto arguments = std::make_shared<BackupArguments>();
-  command.AddRequiredOption("DIR", &arguments->directory,
-                            "A new directory, or one with an incomplete backup to resume");
+  command.AddRequiredOption("TARGET", &arguments->target, "A directory, or s3://BUCKET/PREFIX");
+  command.AddFlag("--incremental", &arguments->is_incremental,
+                  "Copy only what has changed since the target's last backup");
+  command.AddOption("--shard", &arguments->shard,
+                    "I/N: only the routes of part I of N, counting from 0");
   command.AddOption("--part-size", &arguments->part_size,
                     "Uncompressed size of each file, up to 1GiB");
   SetClientAction(command, [arguments](Client& client) { return RunBackup(client, *arguments); });
@@ -189,14 +266,18 @@ void AddBackupCommand(Command command) {
 
 void AddRestoreCommand(Command command) {
   const auto arguments = std::make_shared<RestoreArguments>();
-  command.AddRequiredOption("DIR", &arguments->directory, "The directory of a complete backup");
-  command.AddOption("--from", &arguments->from, "First key to restore");
-  command.AddOption("--to", &arguments->to, "First key after those to restore");
+  command.AddRequiredOption("TARGET", &arguments->target, "A directory, or s3://BUCKET/PREFIX");
+  command.AddOption("--as-of", &arguments->as_of,
+                    "Restore the last complete point that ended at or before this time");
+  command.AddOption("--shard", &arguments->shard,
+                    "I/N: only the routes of part I of N, counting from 0");
+  AddRangeOptions(command, arguments->query);
   arguments->base64_bounds.AddTo(command);
   arguments->slot_mask.AddTo(command);
   command.AddOption("--base", &arguments->base_directory,
-                    "Restore only how DIR differs from this salvaged base of a forced recovery");
-  command.AddOption("--from-part", &arguments->options.first_part, "Resume at this part");
+                    "Restore only how TARGET differs from this salvaged base of a forced recovery");
+  command.AddOption("--from-part", &arguments->options.first_part,
+                    "Resume a plain backup's restore at this part");
   command.AddFlag("--overwrite", &arguments->options.overwrite,
                   "Replace the values of existing keys");
   command.AddFlag("--verify-only", &arguments->verify_only,
@@ -205,7 +286,7 @@ void AddRestoreCommand(Command command) {
 }
 
 void AddBackupCommands(Command& root) {
-  AddBackupCommand(root.AddSubcommand("backup", "Copy all records into a directory, online"));
+  AddBackupCommand(root.AddSubcommand("backup", "Copy all records, or the changed ones, online"));
   AddRestoreCommand(root.AddSubcommand("restore", "Store the records of a backup"));
 }
 

@@ -1,6 +1,8 @@
 // Layout of a checked file: checksum (8 bytes), format version (4 bytes), payload. Integers are
 // little-endian, and the checksum covers everything after it.
 
+#include "runtime/checked_file.h"
+
 #include <boost/endian/conversion.hpp>
 
 #include "base/checksum.h"
@@ -15,20 +17,39 @@ constexpr std::size_t kPayloadOffset = 12;
 
 Status WriteContents(FileSystem& file_system, const std::string& path, OpenMode mode,
                      std::uint32_t format_version, std::string_view payload) {
+  auto file = file_system.OpenFile(path, mode);
+  if (!file) return file.error();
+  RP_RETURN_IF_ERROR((*file)->Write(0, EncodeCheckedFile(format_version, payload)));
+  return (*file)->Sync();
+}
+
+}  // namespace
+
+std::string EncodeCheckedFile(std::uint32_t format_version, std::string_view payload) {
   std::string contents(kPayloadOffset, '\0');
   contents.append(payload);
   auto* header = reinterpret_cast<unsigned char*>(contents.data());
   boost::endian::store_little_u32(header + kVersionOffset, format_version);
   boost::endian::store_little_u64(
       header, ComputeChecksum(std::string_view(contents).substr(kVersionOffset)));
-
-  auto file = file_system.OpenFile(path, mode);
-  if (!file) return file.error();
-  RP_RETURN_IF_ERROR((*file)->Write(0, contents));
-  return (*file)->Sync();
+  return contents;
 }
 
-}  // namespace
+Result<std::string_view> DecodeCheckedFile(const std::string& path, std::uint32_t format_version,
+                                           std::string_view contents) {
+  const auto* header = reinterpret_cast<const unsigned char*>(contents.data());
+  if (contents.size() < kPayloadOffset ||
+      boost::endian::load_little_u64(header) != ComputeChecksum(contents.substr(kVersionOffset))) {
+    return MakeError(StatusCode::kCorruption, "{}: checksum mismatch", path);
+  }
+  const std::uint32_t stored_version = boost::endian::load_little_u32(header + kVersionOffset);
+  if (stored_version != format_version) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} has format version {}, but this release reads version {}", path,
+                     stored_version, format_version);
+  }
+  return contents.substr(kPayloadOffset);
+}
 
 std::string GetParentDirectory(const std::string& path) {
   const std::size_t separator = path.rfind('/');
@@ -60,20 +81,9 @@ Result<std::string> ReadCheckedFile(FileSystem& file_system, const std::string& 
   if (!size_bytes) return MakeError(size_bytes.error());
   const auto contents = (*file)->Read(0, *size_bytes);
   if (!contents) return MakeError(contents.error());
-
-  const auto* header = reinterpret_cast<const unsigned char*>(contents->data());
-  if (contents->size() < kPayloadOffset ||
-      boost::endian::load_little_u64(header) !=
-          ComputeChecksum(contents->view().substr(kVersionOffset))) {
-    return MakeError(StatusCode::kCorruption, "{}: checksum mismatch", path);
-  }
-  const std::uint32_t stored_version = boost::endian::load_little_u32(header + kVersionOffset);
-  if (stored_version != format_version) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "{} has format version {}, but this release reads version {}", path,
-                     stored_version, format_version);
-  }
-  return std::string(contents->view().substr(kPayloadOffset));
+  const auto payload = DecodeCheckedFile(path, format_version, contents->view());
+  if (!payload) return MakeError(payload.error());
+  return std::string(*payload);
 }
 
 }  // namespace rpstore

@@ -3,13 +3,33 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "base/units.h"
 #include "runtime/posix_file_system.h"
+#include "transfer/current_records.h"
 
 namespace rpstore {
 namespace {
 
-// `client` refuses every other cluster from then on.
+Status CopyRecords(Client& client, const std::string& from, BackupWriter& writer,
+                   const BackupOptions& options) {
+  Status write_status;
+  CurrentRecordsEnd end = StreamCurrentRecords(client, {.from = from}, [&](ScanResult batch) {
+    write_status = writer.AddBatch(std::move(batch));
+    options.report_progress(writer.summary().record_count);
+    return write_status.ok();
+  });
+  RP_RETURN_IF_ERROR(write_status);
+  // The cursor of a resumed backup does not cover the earlier parts.
+  if (end.status.ok()) return writer.Finish(from.empty() ? end.cursor : "", GetCurrentTime());
+  RP_RETURN_IF_ERROR(writer.Flush(std::move(end.resume_key)));
+  return end.status;
+}
+
+}  // namespace
+
+Timestamp GetCurrentTime() {
+  return std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now());
+}
+
 Result<std::string> FetchClusterId(Client& client) {
   const Result<std::string> reply = client.Administer("ping", "{}");
   if (!reply) return MakeError(reply.error());
@@ -20,27 +40,9 @@ Result<std::string> FetchClusterId(Client& client) {
   return MakeError(StatusCode::kCorruption, "the reply to ping has no cluster_id");
 }
 
-Status CopyRecords(Client& client, std::string from, BackupWriter& writer,
-                   const BackupOptions& options) {
-  Status write_status;
-  const ScanEnd end = client.ScanStream({.from = std::move(from)}, [&](ScanResult batch) {
-    write_status = writer.AddBatch(std::move(batch));
-    options.report_progress(writer.summary().record_count);
-    return write_status.ok();
-  });
-  RP_RETURN_IF_ERROR(write_status);
-  RP_RETURN_IF_ERROR(writer.Flush(end.resume ? end.resume->from : GetEndKey()));
-  return end.status;
-}
-
-}  // namespace
-
 Result<BackupSummary> CreateBackup(Client& client, const std::string& directory,
                                    const BackupOptions& options) {
-  if (options.part_bytes == 0 || options.part_bytes > kMaxBackupPartBytes) {
-    return MakeError(StatusCode::kInvalidArgument, "--part-size is {}; the limit is 1B to {}",
-                     FormatSize(options.part_bytes), FormatSize(kMaxBackupPartBytes));
-  }
+  if (Status status = ValidatePartSize(options.part_bytes); !status.ok()) return MakeError(status);
   FileSystem& file_system = GetPosixFileSystem();
   if (Status status = file_system.CreateDirectories(directory); !status.ok()) {
     return MakeError(StatusCode::kInvalidArgument, "{}", status.message());
@@ -57,7 +59,7 @@ Result<BackupSummary> CreateBackup(Client& client, const std::string& directory,
   if (!cluster_id) return MakeError(cluster_id.error());
   BackupSummary& summary = prefix->summary;
   if (summary.part_count == 0) {
-    summary.start_time = std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now());
+    summary.start_time = GetCurrentTime();
     summary.cluster_id = *cluster_id;
   } else if (summary.cluster_id == *cluster_id) {
     options.report_resume(summary);

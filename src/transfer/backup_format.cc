@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/units.h"
 #include "format/block_builder.h"
 #include "routing/wire_conversion.h"
 #include "runtime/posix_file_system.h"
@@ -14,13 +15,12 @@
 namespace rpstore {
 namespace {
 
-constexpr std::uint32_t kBackupFormatVersion = 1;
 constexpr const char* kPartPrefix = "part-";
 constexpr const char* kPartSuffix = ".rpbackup";
 constexpr std::size_t kMaxCompressingParts = 4;
 
 std::string GetPartPath(const std::string& directory, std::uint64_t index) {
-  return fmt::format("{}/{}{:08}{}", directory, kPartPrefix, index, kPartSuffix);
+  return directory + "/" + GetPartName(index);
 }
 
 // Copying a directory may add files such as "._part-00000000.rpbackup" or "part-00000000
@@ -28,11 +28,6 @@ std::string GetPartPath(const std::string& directory, std::uint64_t index) {
 bool IsPartName(absl::string_view name) {
   return absl::ConsumePrefix(&name, kPartPrefix) && absl::ConsumeSuffix(&name, kPartSuffix) &&
          std::ranges::all_of(name, absl::ascii_isdigit);
-}
-
-// To the caller, a missing or damaged backup is a bad argument and not a fault of the cluster.
-tl::unexpected<Status> MakeUnreadableError(const Status& cause) {
-  return MakeError(StatusCode::kInvalidArgument, "cannot read the backup: {}", cause.message());
 }
 
 Result<wire::BackupPart> ReadPart(const std::string& directory, std::uint64_t index) {
@@ -78,6 +73,20 @@ Result<std::string> EncodePart(wire::BackupPart part, const DecodedEntries& reco
 }
 
 }  // namespace
+
+std::string GetPartName(std::uint64_t index) {
+  return fmt::format("{}{:08}{}", kPartPrefix, index, kPartSuffix);
+}
+
+Status ValidatePartSize(std::uint64_t part_bytes) {
+  if (part_bytes > 0 && part_bytes <= kMaxBackupPartBytes) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument, "--part-size is {}; the limit is 1B to {}",
+                    FormatSize(part_bytes), FormatSize(kMaxBackupPartBytes));
+}
+
+tl::unexpected<Status> MakeUnreadableError(const Status& cause) {
+  return MakeError(StatusCode::kInvalidArgument, "cannot read the backup: {}", cause.message());
+}
 
 Result<BackupPrefix> VerifyParts(const std::string& directory) {
   const auto names = GetPosixFileSystem().ListDirectory(directory);
@@ -144,6 +153,12 @@ Status BackupWriter::Flush(std::string high) {
   return Status::Ok();
 }
 
+Status BackupWriter::Finish(std::string cursor, Timestamp end_time) {
+  cursor_ = std::move(cursor);
+  end_time_ = end_time;
+  return Flush(GetEndKey());
+}
+
 Status BackupWriter::FinishSalvage(SalvageOrigin origin) {
   prefix_.summary.salvage_origin = std::move(origin);
   return Flush(GetEndKey());
@@ -153,6 +168,8 @@ Status BackupWriter::ClosePart(std::string high) {
   wire::BackupPart part;
   part.set_start_time_us(prefix_.summary.start_time.time_since_epoch().count());
   part.set_cluster_id(prefix_.summary.cluster_id);
+  part.set_cursor(cursor_);
+  part.set_end_time_us(end_time_.time_since_epoch().count());
   part.set_low(prefix_.high);
   part.set_high(high);
   part.set_total_record_count(prefix_.summary.record_count);

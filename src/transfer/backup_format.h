@@ -1,4 +1,4 @@
-// The files of a backup. See docs/import-export.md.
+// The files of a plain backup. See docs/backups.md.
 #pragma once
 
 #include <deque>
@@ -40,6 +40,15 @@ struct BackupSummary {
 inline constexpr std::uint64_t kMaxBackupPartBytes = std::uint64_t{1} << 30;
 inline constexpr std::uint64_t kDefaultBackupPartBytes = std::uint64_t{64} << 20;
 
+inline constexpr std::uint32_t kBackupFormatVersion = 1;
+
+// Returns the file name of a part.
+std::string GetPartName(std::uint64_t index);
+// Returns kInvalidArgument unless `part_bytes` is a valid --part-size.
+Status ValidatePartSize(std::uint64_t part_bytes);
+// To the caller, a missing or damaged backup is a bad argument and not a fault of the cluster.
+tl::unexpected<Status> MakeUnreadableError(const Status& cause);
+
 // The parts that exist in a directory.
 struct BackupPrefix {
   BackupSummary summary;
@@ -69,6 +78,8 @@ class BackupWriter {
   Status AddRecord(std::string_view key, std::string_view value);
   // Writes all added records, which are those below `high`. GetEndKey() completes the backup.
   Status Flush(std::string high);
+  // Completes the backup. `cursor`, if not empty, lets an incremental backup follow it.
+  Status Finish(std::string cursor, Timestamp end_time);
   // Completes the backup as a salvaged one.
   Status FinishSalvage(SalvageOrigin origin);
 
@@ -82,6 +93,8 @@ class BackupWriter {
   const std::string directory_;
   const std::uint64_t part_bytes_;
   BackupPrefix prefix_;
+  std::string cursor_;
+  Timestamp end_time_;
   DecodedEntries open_part_;
   std::uint64_t open_bytes_ = 0;
   std::deque<std::future<Result<std::string>>> payloads_;

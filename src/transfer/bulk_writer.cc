@@ -69,6 +69,11 @@ Status BulkWriter::Flush() {
   return Status::Ok();
 }
 
+void BulkWriter::Abandon() {
+  for (Batch& sent : std::exchange(sent_batches_, {})) CountOutcomes(sent, sent.statuses.get());
+  sent_key_hashes_.clear();
+}
+
 // Concurrent batches may apply in any order, which matters only for puts of one key.
 bool BulkWriter::MustOpenBatchWait() const {
   return sent_batches_.size() >= kMaxSentBatches ||
@@ -102,9 +107,7 @@ Status BulkWriter::AwaitOldestBatch() {
     if (statuses[index].ok()) continue;
     error = on_failure_(batch.mutations[index].key, batch.tags[index], statuses[index]);
   }
-  if (error.ok()) return Status::Ok();
-  for (Batch& sent : std::exchange(sent_batches_, {})) CountOutcomes(sent, sent.statuses.get());
-  sent_key_hashes_.clear();
+  if (!error.ok()) Abandon();
   return error;
 }
 

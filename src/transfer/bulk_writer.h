@@ -37,8 +37,10 @@ class BulkWriter {
   Status Add(std::string key, std::string value, std::uint64_t tag = 0);
   // Waits for the outcome of every record added so far.
   Status Flush();
+  // Waits for the batches that were sent, without retries and without calling `on_failure`.
+  void Abandon();
 
-  // After an error of Add or Flush, these two cover every batch that was sent.
+  // After Abandon, or an error of Add or Flush, these two cover every batch that was sent.
   std::uint64_t stored_count() const { return stored_count_; }
   bool may_have_stored() const { return may_have_stored_; }
 

@@ -225,7 +225,7 @@ def test_url_is_not_taken_for_a_path(cluster: Cluster, tmp_path: Path, monkeypat
     monkeypatch.chdir(directory)
     (tmp_path / "server.toml").write_text('data-dir = "nfs://host/data"\n')
     results = [cluster.run_command(*arguments, check=False) for arguments in (
-        ["backup", "s3://bucket/nightly"], ["backup", "gs:/bucket"], ["restore", "file:///backup"],
+        ["backup", "s3:/bucket/nightly"], ["backup", "gs:/bucket"], ["restore", "file:///backup"],
         ["import", "https://host/scans.csv"])]
     results += [run_rpstore("cert", "create-ca", "--ca-dir", "s3://bucket/ca"),
                 run_rpstore("server", "--config", tmp_path / "server.toml")]

@@ -20,7 +20,7 @@ from record_files import format_json_lines, import_records, make_records, scan_r
     (["scan", "--limit", "18446744073709551616"], "--limit"),
     (["scan", "--limit", " -1"], "--limit"),
     (["scan", "--prefix", "--count"], "--prefix has no value"),
-    (["restore", "", "--verify-only"], "DIR: the value is empty"),
+    (["restore", "", "--verify-only"], "TARGET: the value is empty"),
     (["config", "set", "retention", "1h", "--accept-data-loss="], "--accept-data-loss"),
     (["get", "-hello"], "-hello"),
     (["put", "key", "--help"], ""),

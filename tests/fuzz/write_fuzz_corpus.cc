@@ -102,7 +102,9 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   rpstore::AddFrame(corpus);
   rpstore::AddQueries(corpus);
   rpstore::AddWalBatch(corpus);
+  corpus.emplace("backup_chain", "00000002-3-of-16-00000000000000ab-5-0000000c-00000002-6.rprun");
   corpus.emplace("change_cursor", "3/16");
+  corpus.emplace("s3", "<ListBucketResult><Contents><Key>a</Key></Contents></ListBucketResult>");
   corpus.emplace("column_splitter", R"({"a":"Oslo","b":-10.5,"c":[0,true],"time":"2027-01-08 06:00"}
 {"a":"Bonn","b":-20.7,"c":[1,true],"time":"2027-01-08 07:00"})");
   corpus.emplace("segment_parity", rpstore::storage::EncodeSegmentBytes(std::string(2000, 'x')));

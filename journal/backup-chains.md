@@ -1,0 +1,45 @@
+# Backup chains
+
+## Problem
+
+A backup copied everything through one process into a local directory. With [change windows](change-windows.md), a backup can copy only what is new, in many processes.
+Those share nothing but the target, which may be S3: no lock, no rename, and no conditional write that every server has. [The manual](../docs/backups.md) has the result.
+
+## No coordination
+
+Every run writes under a unique name, and its manifest comes last. The manifest names its parent, so two concurrent runs of a shard are two valid branches, and a killed run is invisible.
+One listing of `runs/` gives the cluster, the shard count, the points and their times. A run writes a marker and then lists, so of two clusters that start in one empty target at least one is refused.
+
+| What makes a point | Why not |
+|---|---|
+| The k-th run of each shard | A shard that fails once stays one round behind for good |
+| Each shard's last run before a time | Half a round, or a shard that stopped a week ago, would count as complete |
+| Runs that are close in time | The result would depend on a threshold and on the machines' clocks |
+| **A run joins the newest point that lacks its shard, and those begun while it ran** | Chosen. Concurrent shards realign in the next round. Sequential ones need the failed run repeated |
+
+A point's time is the *end* of its last run. With the start, `--as-of` a time just before a mistaken erasure could choose a point that contains it.
+
+## Restore
+
+Applying the runs to the cluster in turn would show erased records for a while, and need erasures of live keys. So the restore merges them, and writes each key once, in key order.
+A merge of whole 64 MiB parts would hold one per run. Files are therefore sequences of 1 MiB chunks, which the manifest indexes; a route's restore reads only its chunks, and a lineage ends at 1,000 runs.
+An insert does not say whether the key existed, so the restore reads the cluster's range alongside. That gives the summary's counts, and a repeated restore writes only what is missing.
+
+A plain backup keeps its format, for the scripts and the rollback of 0.6.0. It is now read as a window and stores the cursor, and each of its parts is a valid chunk. So a manifest alone makes it a chain's first point.
+
+| Blocks of a chunk (5 million parcel records of 202 bytes; one run each) | Bytes per record | Client CPU per record |
+|---|---|---|
+| zstd, as in a plain backup | 71.9 | 1.46 to 1.74 µs |
+| **Columns, as in storage** | 50.2 | 0.78 µs |
+
+## S3
+
+Objects are bounded instead of multipart, so an interrupted upload leaves nothing that a listing hides. libcurl signs the requests.
+Linking it would add 6 ms to every command (`rpstore --version` took 14 ms, and 20 ms with libcurl preloaded; three runs of 100), so it is loaded on first use.
+
+**Wrong guess:** that the signed SHA-256 protects the body. SeaweedFS 4.18 stored a body in which the test's proxy had changed a bit, and the backup reported success. Each upload now has a `Content-MD5` too.
+
+## Not built
+
+- Resuming a killed run. A run retries through node failures from its cursor, but a new process starts again.
+- Pruning and merging old points.

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "transfer/chain/manifest.h"
+
+namespace rpstore::chain {
+
+// A restore holds one chunk of each run of a lineage in memory.
+inline constexpr std::size_t kMaxLineageRuns = 1000;
+
+// One run of each shard. Shards tile the key space, so a point that has them all is complete.
+struct Point {
+  std::uint32_t number = 0;
+  std::uint32_t shard_count = 1;
+  std::map<std::uint32_t, RunName> runs;  // The finished ones, by shard index.
+
+  bool IsComplete() const { return runs.size() == shard_count; }
+  // Both require a run. A complete point has every write that was acknowledged before its start,
+  // and none that began after its end.
+  Timestamp GetStartTime() const;
+  Timestamp GetEndTime() const;
+  // Returns text such as "shards 0, 3 of 16".
+  std::string DescribeMissingShards() const;
+};
+
+// The runs that one listing of a target shows. Files are only ever added under unique names, so
+// writers need no lock.
+class Catalog {
+ public:
+  static Result<Catalog> List(ObjectStore& store);
+  // Like List, but a target without finished runs has its plain backup, if any, as point 1.
+  static Result<Catalog> ListWithPlainBackup(ObjectStore& store);
+
+  // Finished runs, and the markers of those that are running or were interrupted.
+  const std::vector<RunName>& names() const { return names_; }
+  // Set if it has no manifest yet.
+  const std::optional<Run>& plain_backup() const { return plain_backup_; }
+
+  // A chain has one cluster and one shard count. Returns kInvalidArgument if `name` has others.
+  Status CheckRunFits(const RunName& name) const;
+  // Ascending.
+  std::vector<Point> ListPoints() const;
+  // Returns the last complete point that ended at or before `as_of`.
+  Result<Point> FindPoint(std::optional<Timestamp> as_of) const;
+  // Returns the newest finished run of a shard.
+  std::optional<RunName> FindLatestRun(std::uint32_t shard_index) const;
+  std::uint32_t GetHighestPoint() const;
+  // Returns the newest point if it lacks the shard, and otherwise the next number.
+  std::uint32_t ChoosePoint(std::uint32_t shard_index) const;
+
+  Result<Run> ReadRun(const RunName& name) const;
+  // Returns the lineage that ends with the run `name`.
+  Result<Lineage> ReadLineage(const RunName& name) const;
+
+ private:
+  explicit Catalog(ObjectStore& store) : store_(&store) {}
+
+  ObjectStore* store_;
+  std::vector<RunName> names_;
+  std::optional<Run> plain_backup_;
+};
+
+}  // namespace rpstore::chain

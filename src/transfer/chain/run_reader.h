@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "format/block.h"
+#include "transfer/chain/manifest.h"
+
+namespace rpstore::chain {
+
+// Reads and verifies the chunks of a run that overlap `range`, in order. Adjacent chunks of up to
+// `read_bytes` take one request. `store` and `run` must outlive it.
+class ChunkReader {
+ public:
+  ChunkReader(ObjectStore& store, const Run& run, const KeyRange& range, std::uint64_t read_bytes);
+
+  bool HasNext() const { return next_index_ < end_index_; }
+  int next_index() const { return next_index_; }
+  Result<Slice> ReadNext();
+  // Returns the error for the chunk that ReadNext has returned last.
+  Status MakeDamageStatus(std::string_view reason) const;
+
+ private:
+  ObjectStore& store_;
+  const Run& run_;
+  const std::uint64_t read_bytes_;
+  int next_index_;
+  int end_index_;
+  Slice buffer_;  // Whole chunks, from `next_index_` on.
+};
+
+// Iterates over a run's erased intervals and records in `range`, by key. An interval precedes the
+// records in it.
+class RunReader {
+ public:
+  RunReader(ObjectStore& store, const Run& run, KeyRange range, std::uint64_t read_bytes)
+      : run_(run), range_(std::move(range)), chunks_(store, run, range_, read_bytes) {}
+
+  // Moves to the next item, or the first. Invalidates the views of the current one.
+  Status Advance();
+
+  bool IsAtEnd() const { return !is_erasure_ && entries_.empty(); }
+  bool is_erasure() const { return is_erasure_; }
+  std::string_view GetKey() const { return is_erasure_ ? erased().low : entries_.front().key; }
+  const KeyRange& erased() const { return erased_.front(); }
+  const Entry& record() const { return entries_.front(); }
+
+ private:
+  Status LoadChunk();
+  Status DecodeNextBlock();
+
+  const Run& run_;
+  const KeyRange range_;
+  ChunkReader chunks_;
+  // The rest of the current chunk.
+  KeyRange clip_;
+  std::deque<KeyRange> erased_;
+  std::deque<Slice> blocks_;
+  DecodedEntries decoded_;
+  std::span<const Entry> entries_;
+  bool is_erasure_ = false;
+};
+
+// Merges the runs of a lineage into the records that they leave in `range`, in key order.
+class LineageReader {
+ public:
+  LineageReader(ObjectStore& store, const Lineage& lineage, const KeyRange& range);
+
+  // Returns nullptr after the last record. The entry is valid until the next call.
+  Result<const Entry*> ReadRecord();
+
+ private:
+  bool IsAfter(std::size_t left_run, std::size_t right_run) const;
+  // Advances the run that was taken from the heap last, or at first all, and adds it again.
+  Status RefillHeap();
+  bool IsErasedByLaterRun(std::string_view key, std::size_t run_index);
+
+  std::deque<RunReader> readers_;
+  std::vector<std::size_t> heap_;  // Of indexes in `readers_`.
+  std::vector<std::size_t> consumed_runs_;
+  std::map<std::size_t, std::string> erased_until_;  // The end of each run's last interval.
+  std::string previous_key_;                         // No valid key is empty.
+};
+
+// Checks the checksum of every chunk of `run` that overlaps `range`.
+Status VerifyRun(ObjectStore& store, const Run& run, const KeyRange& range);
+
+}  // namespace rpstore::chain
