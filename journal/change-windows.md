@@ -44,3 +44,34 @@ and a hull that a split has clipped can look like a single key.
 
 The lost entries may have had any clock, and cursors may be as high. The recovery raises the clock above all other groups' and its members' wall clocks, after a wait of 33 s for leases.
 To need no clock, a cursor could list the ids of the losses that it has seen. A window that spans the recovery sees only a part of a loss, so each would have to be reported twice, and joining intervals would have to join ids. It was not built.
+
+## Empty replies
+
+A stream requests only what its link has carried, and empty replies carry nothing. So a window with no change asked one node after another, and each first waited for its clock entry. The followers' benchmark hid that, since each of its routes has one bucket.
+An incremental window now keeps up to 32 requests of 64 KiB outside that limit while its recent replies are nearly empty. If all 32 are full, they need 3.4 Mbit/s within the default timeout.
+
+| A window with no change | Before | After |
+|---|---|---|
+| Simulated, 24 nodes, syncs of 10 ms | 137 ms | 21 ms |
+| Six nodes, 77,000 buckets, `scatter` | 11 to 18 s | 0.5 to 0.6 s |
+| Six nodes, 450,000 to 485,000 buckets, `balanced` | 0.9 to 2.0 s | 0.6 to 0.9 s |
+
+## Results
+
+One shared 32-core machine, over loopback.
+
+| `bench/change_followers.py`, with polls every 100 ms | p50; p99 | Repeated records | Server cores |
+|---|---|---|---|
+| 500 followers, three runs | 54; 103 to 107 ms | 0.5 to 0.8% | 1.23 to 1.29 |
+| The same before the change above, three runs on a busier host | 50 to 54; 107 to 121 ms | 1.0 to 1.9% | 1.26 to 1.56 |
+| One follower that gets all 500 records a second, one run of that build | 52; 101 ms | 0.1% | 1.06 |
+
+A poll cost a follower's process 0.7 ms of CPU time, so 500 of them saturated three client cores, and their windows timed out. The benchmark gives them eight.
+
+| Bytes received, with two million records on 40 routes | |
+|---|---|
+| A scan; a first window | 99.7 MB; 100.2 MB |
+| One of four shards, with 25% of the records | 35 MB |
+| An increment of 40,052 records; an empty one | 1.97 MB, or 49 bytes each; 6 KB |
+
+The simulator finds each of the three planted bugs of windows within ten seeds.
