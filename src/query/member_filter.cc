@@ -159,10 +159,13 @@ std::span<RowIndex> MemberFilter::FilterByFirstField(const Predicate& predicate,
   reader_.AddCost(predicate.texts().size() * kCostPerComparison);
   std::ranges::sort(codes_);
   if (!has_symbols) {
+    const std::span<const std::uint64_t> values = reader_.view().UnpackIntegers(field.values);
+    // Most blocks lack a rare constant, which is faster to find out than which rows have it.
+    if (codes_.size() == 1 &&
+        std::find(values.begin(), values.end(), codes_.front()) == values.end())
+      return indexes.first(0);
     return KeepListedCodes(indexes, codes_, /*is_negated=*/false,
-                           [values = reader_.view().UnpackIntegers(field.values)](RowIndex index) {
-                             return values[index];
-                           });
+                           [values](RowIndex index) { return values[index]; });
   }
   const std::size_t cell_bits = field.max_bytes * GetSymbolBits(field);
   const std::uint64_t mask = (std::uint64_t{1} << (symbol_count * GetSymbolBits(field))) - 1;

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "format/column/decimal.h"
+
 namespace rpstore::query {
 namespace {
 
@@ -30,6 +32,13 @@ bool HasOnlyDigits(const FieldView& field) {
          std::ranges::all_of(field.text, [](char byte) { return byte >= '0' && byte <= '9'; });
 }
 
+// Returns whether each cell of a number field is valid wherever `digits` are.
+bool IsAsValidAs(const FieldView& field, std::string_view digits) {
+  const bool has_leading_zero = format::CountDigits(field.values.min) < field.min_bytes;
+  return !has_leading_zero ||
+         (digits.front() == '0' && (digits.size() > 1 || field.min_bytes == 1));
+}
+
 // Returns whether each string of a dictionary or text field satisfies IsPlainJsonText.
 bool HasOnlyPlainStrings(const FieldView& field) {
   if (!IsPlainJsonText(field.text)) return false;
@@ -46,8 +55,25 @@ std::span<const RowIndex> ShapeParser::ParseShape(FieldList& shape, GroupVisitor
   irregular_indexes_.clear();
   const std::span<const RowIndex> all_indexes = reader_.view().keys().rows.first(shape.rows.size());
   indexes_.assign(all_indexes.begin(), all_indexes.end());
-  ParseGroup(indexes_, {}, visit);
+  CanReuseMembers() ? visit(indexes_, members_) : ParseGroup(indexes_, {}, visit);
   return irregular_indexes_;
+}
+
+bool ShapeParser::CanReuseMembers() {
+  const std::span<const FieldView> fields = shape_->fields;
+  if (fields.data() != reusable_fields_ || fields.size() != sample_cells_.size() + 1) return false;
+  const std::string_view sample(sample_.data(), sample_bytes_);
+  std::size_t position = 0;
+  for (const auto& [field, begin, end, is_number] : sample_cells_) {
+    if (field->prefix != sample.substr(position, begin - position) ||
+        (field->kind == FieldKind::kNumber) != is_number ||
+        !(is_number ? IsAsValidAs(*field, sample.substr(begin, end - begin))
+                    : HasOnlyPlainCells(*field))) {
+      return false;
+    }
+    position = end;
+  }
+  return fields.back().prefix == sample.substr(position);
 }
 
 // NOLINTBEGIN(misc-no-recursion): each level makes another field constant.
@@ -62,9 +88,11 @@ void ShapeParser::ParseGroup(std::span<RowIndex> indexes, FieldSet constant_fiel
     irregular_indexes_.insert(irregular_indexes_.end(), indexes.begin(), indexes.end());
     return;
   }
+  if (constant_fields.none()) reusable_fields_ = shape_->fields.data();
   for (std::size_t index = 0; index < members_.size(); ++index) {
-    if (!ProveValidity(members_[index], sample_reader_.members()[index].value.type))
-      indexes = RemoveInvalidRows(members_[index], indexes);
+    if (ProveValidity(members_[index], sample_reader_.members()[index].value.type)) continue;
+    reusable_fields_ = nullptr;
+    indexes = RemoveInvalidRows(members_[index], indexes);
   }
   if (!indexes.empty()) visit(indexes, members_);
 }
@@ -92,6 +120,7 @@ void ShapeParser::DivideGroup(std::span<RowIndex> indexes, FieldView& dictionary
 std::string_view ShapeParser::WriteSample(RowIndex index, const FieldSet& constant_fields) {
   if (sample_.size() < shape_->max_row_bytes) sample_.resize(shape_->max_row_bytes);
   sample_cells_.clear();
+  reusable_fields_ = nullptr;
   std::optional<std::string_view> key;
   char* const start = sample_.data();
   char* cursor = start;
@@ -103,9 +132,11 @@ std::string_view ShapeParser::WriteSample(RowIndex index, const FieldSet& consta
                  ? WriteNumberCell(field, field.values.min, cursor)
                  : reader_.view().WriteCell(field, index, key.value_or(""), cursor);
     if (field.kind != FieldKind::kEnd && !constant_fields[&field - shape_->fields.data()])
-      sample_cells_.push_back({&field, begin, static_cast<std::size_t>(cursor - start)});
+      sample_cells_.push_back({&field, begin, static_cast<std::size_t>(cursor - start),
+                               field.kind == FieldKind::kNumber});
   }
-  reader_.AddCost(kCostPerSample + 2 * (cursor - start));
+  sample_bytes_ = cursor - start;
+  reader_.AddCost(kCostPerSample + 2 * sample_bytes_);
   return {start, cursor};
 }
 
@@ -153,9 +184,10 @@ bool ShapeParser::ProveValidity(MemberTemplate& member, JsonType sample_type) {
     const bool is_inside_string = quote_count % 2 == 1;
     if (has_escapes || StartsInsideCharacter(constant)) return member.segments.size() == 1;
     if (field == nullptr || field->kind == FieldKind::kNumber) continue;
-    if (constant.ends_with('.') && HasOnlyDigits(*field)) continue;
     const bool is_plain = HasOnlyPlainCells(*field);
     if (is_plain && is_inside_string) continue;
+    reusable_fields_ = nullptr;
+    if (constant.ends_with('.') && HasOnlyDigits(*field)) continue;
     // A quote in an entry would move other fields into or out of a string.
     if (field->kind != FieldKind::kDictionary || (!is_plain && !has_one_field)) return false;
     dictionaries.push_back(field);

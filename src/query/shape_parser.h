@@ -50,8 +50,11 @@ class ShapeParser {
     FieldView* field;
     std::size_t begin;
     std::size_t end;
+    bool is_number;
   };
 
+  // Returns whether `members_`, from an earlier block, describe every row of `shape_` too.
+  bool CanReuseMembers();
   void ParseGroup(std::span<RowIndex> indexes, FieldSet constant_fields, GroupVisitor visit);
   void DivideGroup(std::span<RowIndex> indexes, FieldView& dictionary, FieldSet constant_fields,
                    GroupVisitor visit);
@@ -73,7 +76,10 @@ class ShapeParser {
   std::vector<RowIndex> indexes_;
   std::vector<RowIndex> irregular_indexes_;
   std::string sample_;
+  std::size_t sample_bytes_ = 0;
   std::vector<SampleCell> sample_cells_;
+  // The fields of the last sample, if all its cells were numbers or plain text in strings.
+  const FieldView* reusable_fields_ = nullptr;
   JsonMemberReader sample_reader_;
   JsonMemberReader value_reader_;
   std::vector<MemberTemplate> members_;
