@@ -126,6 +126,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [slow-machines](slow-machines.md): Why hedges did not hide one slow machine; the log exchange, its model and two stale reads.
 - [scan-variants](scan-variants.md): Codecs and transfer strategies on separate machines.
 - [wide-scans](wide-scans.md): Scans of hundreds of groups.
+- [server-filters](server-filters.md): Filters, projection and counts on encoded columns, and their cost to other scans.
 - [hot-tail-scans](hot-tail-scans.md): Scans that meet a split or a move.
 
 ## Interfaces and operator commands
