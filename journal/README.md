@@ -140,6 +140,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [http-limits](http-limits.md): HTTP within a node's limits of memory and file descriptors.
 - [queued-results](queued-results.md): Back-pressure from Python's event loop to the read budget.
 - [python-client](python-client.md): Interpreter exit and asyncio.
+- [typed-columns](typed-columns.md): Columns, groups and text output of a scan, in every interface.
 - [operator-commands](operator-commands.md): `status` and `node remove` without a master.
 - [spread-operator-commands](spread-operator-commands.md): `verify`, `repair` and `status` on spread ranges.
 - [salvage-merge](salvage-merge.md): Merging a salvaged copy without record versions.
