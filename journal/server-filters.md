@@ -41,7 +41,8 @@ The host was shared and busy: one program's time varied two to four times betwee
 | Counts of 10,000 depots | 1,000,000 | **52, 109, 75** | 526, 430, 437 | 74, 58, 60 | 10.2 |
 
 The targets were 1.5 and 7 ms for the equality, ahead of ClickHouse, and 20 ms for the counts. All four were missed. The counts met a burst of load on the host, and took 33 to 35 ms in another series.
-These series precede the reuse of members, below.
+These series precede the reuse of members, below. A later one, on a host that doubled the time of plain scans, had 1.7 to 2.2 ms and 17 to 23 ms for the equality (ClickHouse: 2.3 to 3.6, and 15),
+and 34 to 49 ms for the counts (37 to 39).
 
 Irregular values, 50,000 records, the median round:
 
