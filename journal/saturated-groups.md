@@ -67,6 +67,18 @@ the group's own writes dominate both sides of the comparison.
 
 A leader that a rising load has saturated needs a spread, which a transfer aborts. **The cost:** the waiting writes reach the successor at once, and delay its scans for a second.
 
+## Elsewhere
+
+| | Without all changes | With them |
+|---|---|---|
+| `contended-small`, seeds 1 to 4: small scans' p99, ms | 21; 24; 23; 16 | 19; 25; 21; 20 |
+| The same: insert p99, ms | 150; 148; 145; 148 | 215; 136; 148; 153 |
+| The same: handoffs, and leader changes | 81 and 11 | 96 and 16 |
+| `bulk-load` and `bulk-load-small`, records/s | 760,000; 145,000 | 807,000; 152,000 |
+| `bench/overload.py --factor 3` on real processes, five simultaneous pairs: goodput, thousands/s | 107; 80; 62; 47; 56 | 124; 61; 76; 32; 92 |
+
+The last row ran on a busy host, and its builds also differ in other work, so it would show only a large change.
+
 ## Rejected
 
 | Idea | Result |
