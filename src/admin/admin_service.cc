@@ -9,6 +9,7 @@
 
 #include "admin/commands.h"
 #include "base/error.h"
+#include "base/upgrade.h"
 #include "cluster_report/cluster_report.h"
 #include "cluster_report/node_report.h"
 #include "runtime/address.h"
@@ -71,6 +72,12 @@ wire::AdminReply ListOtherAddresses(const Membership& membership) {
   return reply;
 }
 
+std::string AnswerPing(const Membership& membership) {
+  return admin::FormatJson(
+      {{"cluster_id", FormatHexId(membership.cluster_id())},
+       {"cluster_version", GetClusterVersionName(membership.version_gate().version())}});
+}
+
 class CommandDispatcher final : public AdminService {
  public:
   CommandDispatcher(NodeContext context, Controller& controller)
@@ -91,14 +98,14 @@ class CommandDispatcher final : public AdminService {
     if (!incoming.ParseBody(request))
       return {StatusCode::kInvalidArgument, "malformed AdminRequest"};
     if (request.command() == "ping") {  // A client selects a responsive node with it.
-      SendResult(incoming.reply_token, fmt::format(R"({{"cluster_id":"{}"}})",
-                                                   FormatHexId(context_.membership.cluster_id())));
+      SendResult(incoming.reply_token, AnswerPing(context_.membership));
       return Status::Ok();
     }
     if (request.command() == "list-addresses") {
       context_.transport.Reply(incoming.reply_token, ListOtherAddresses(context_.membership), {});
       return Status::Ok();
     }
+    RP_RETURN_IF_ERROR(CheckPermission(incoming.sender_role, Permission::kRead));
     const auto* command = std::find_if(kCommands.begin(), kCommands.end(), [&](const auto& entry) {
       return entry.name == request.command();
     });

@@ -31,7 +31,7 @@ Status InspectCluster(ApiCall& call) {
 struct Endpoint {
   std::string method;
   std::string path;
-  Role required_role;
+  Permission permission;
   std::vector<std::string> parameter_names;
   Status (*handle)(ApiCall&);
   std::vector<std::string> list_parameter_names;  // Those that may be repeated.
@@ -48,16 +48,16 @@ const std::vector<Endpoint>& GetEndpoints() {
       "from",  "to",    "prefix",    "route",   "from_route", "to_route",
       "since", "until", "time_zone", "timeout", "shard",      "cursor"};
   static const std::vector<Endpoint> kEndpoints = {
-      {"GET", "/v1/record", Role::kReader, kKeyNames, GetRecord},
-      {"POST", "/v1/record", Role::kInserter, kWriteNames, WriteRecord},
-      {"PUT", "/v1/record", Role::kWriter, kWriteNames, WriteRecord},
-      {"DELETE", "/v1/record", Role::kWriter, kWriteNames, WriteRecord},
-      {"GET", "/v1/records", Role::kReader, kScanNames, ScanRecords, {"route", "where"}},
-      {"POST", "/v1/records", Role::kInserter, {"deadline"}, WriteRecords},
-      {"DELETE", "/v1/records", Role::kAdmin, {"from", "to", "deadline"}, EraseRecords},
-      {"GET", "/v1/changes", Role::kReader, kChangeNames, ReadChanges, {"route"}},
-      {"GET", "/v1/status", Role::kReader, {}, InspectCluster},
-      {"GET", "/v1/buckets", Role::kReader, {"low", "high", "continued"}, InspectCluster},
+      {"GET", "/v1/record", Permission::kRead, kKeyNames, GetRecord},
+      {"POST", "/v1/record", Permission::kInsert, kWriteNames, WriteRecord},
+      {"PUT", "/v1/record", Permission::kOverwrite, kWriteNames, WriteRecord},
+      {"DELETE", "/v1/record", Permission::kOverwrite, kWriteNames, WriteRecord},
+      {"GET", "/v1/records", Permission::kRead, kScanNames, ScanRecords, {"route", "where"}},
+      {"POST", "/v1/records", Permission::kInsert, {"deadline"}, WriteRecords},
+      {"DELETE", "/v1/records", Permission::kAdminister, {"from", "to", "deadline"}, EraseRecords},
+      {"GET", "/v1/changes", Permission::kRead, kChangeNames, ReadChanges, {"route"}},
+      {"GET", "/v1/status", Permission::kRead, {}, InspectCluster},
+      {"GET", "/v1/buckets", Permission::kRead, {"low", "high", "continued"}, InspectCluster},
   };
   return kEndpoints;
 }
@@ -72,10 +72,8 @@ Result<const Endpoint*> ResolveEndpoint(HttpRequest& request) {
     return MakeError(StatusCode::kInvalidArgument, "there is no endpoint {} {}; see /openapi.yaml",
                      request.method, request.path);
   }
-  if (request.caller.role < endpoint->required_role) {
-    return MakeError(MakeRoleError(request.caller.role, endpoint->required_role));
-  }
-  Status status = ExtractListParameters(request, endpoint->list_parameter_names);
+  Status status = CheckPermission(request.caller.role, endpoint->permission);
+  if (status.ok()) status = ExtractListParameters(request, endpoint->list_parameter_names);
   if (status.ok()) status = NormalizeFields(request.parameters, endpoint->parameter_names);
   if (!status.ok()) return MakeError(status);
   return &*endpoint;

@@ -11,8 +11,6 @@ namespace rpstore {
 namespace {
 
 constexpr std::chrono::seconds kProbeInterval{1};
-// Only `status` reports the version. It asks every node, but is needed only during an upgrade.
-constexpr std::chrono::seconds kVersionCheckInterval{10};
 
 // Returns "" if `json` has no such member.
 std::string GetStringMember(const std::string& json, const char* name) {
@@ -33,7 +31,6 @@ void GatewayMonitor::RunProbes(const std::stop_token& stop_token) {
   std::optional<bool> was_ready;
   while (!stop_token.stop_requested()) {
     Status status = ProbeCluster();
-    if (status.ok()) RefreshClusterVersion();
     if (std::exchange(was_ready, status.ok()) != status.ok()) {
       status.ok() ? GetLogger().info("the cluster is reachable")
                   : GetLogger().warn("not ready: {}", status.message());
@@ -47,23 +44,16 @@ void GatewayMonitor::RunProbes(const std::stop_token& stop_token) {
 Status GatewayMonitor::ProbeCluster() {
   const Result<std::string> reply = client_->Administer("ping", "{}");
   if (!reply) return {StatusCode::kUnavailable, reply.error().message()};
-  if (GetStringMember(*reply, "cluster_id").find_first_not_of('0') != std::string::npos)
-    return Status::Ok();
-  return {StatusCode::kUnavailable, "the cluster is not initialized: run `rpstore init`"};
-}
-
-// Compatibility with 0.6.0: its nodes report no cluster version.
-void GatewayMonitor::RefreshClusterVersion() {
-  const auto now = std::chrono::steady_clock::now();
-  if (cluster_version_ == kLatestClusterVersion || now < next_version_check_time_) return;
-  const Result<std::string> status = client_->Administer("status", "{}");
-  if (!status) return;
-  next_version_check_time_ = now + kVersionCheckInterval;
-  const std::string name = GetStringMember(*status, "cluster_version");
+  if (GetStringMember(*reply, "cluster_id").find_first_not_of('0') == std::string::npos)
+    return {StatusCode::kUnavailable, "the cluster is not initialized: run `rpstore init`"};
+  // Compatibility with 0.6.0: its nodes report no cluster version.
+  const std::string name = GetStringMember(*reply, "cluster_version");
   const bool is_previous =
       name.empty() || name == GetClusterVersionName(ClusterVersion::kRelease06);
   const std::lock_guard lock(mutex_);
-  cluster_version_ = is_previous ? ClusterVersion::kRelease06 : kLatestClusterVersion;
+  if (cluster_version_ != kLatestClusterVersion)
+    cluster_version_ = is_previous ? ClusterVersion::kRelease06 : kLatestClusterVersion;
+  return Status::Ok();
 }
 
 Status GatewayMonitor::CheckReadiness() const {

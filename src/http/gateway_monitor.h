@@ -29,14 +29,12 @@ class GatewayMonitor final : public ServiceMonitor {
  private:
   void RunProbes(const std::stop_token& stop_token);
   Status ProbeCluster();
-  void RefreshClusterVersion();
 
   const std::unique_ptr<Client> client_;
   const std::shared_ptr<const TlsContext> tls_;
   mutable std::mutex mutex_;  // Guards the next two members, which only `thread_` writes.
   Status readiness_{StatusCode::kUnavailable, "the gateway has not reached the cluster yet"};
   std::optional<ClusterVersion> cluster_version_;
-  std::chrono::steady_clock::time_point next_version_check_time_;
   std::jthread thread_;
 };
 

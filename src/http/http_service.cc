@@ -57,9 +57,11 @@ class HttpService {
 
   HttpResponse RenderPage(const HttpRequest& request) const {
     if (request.method == "GET") {
-      if (request.path == "/metrics") return RenderMetrics();
       if (request.path == "/healthz") return MakeCheckResponse(monitor_->CheckHealth());
       if (request.path == "/readyz") return MakeCheckResponse(monitor_->CheckReadiness());
+      const Status status = CheckPermission(request.caller.role, Permission::kRead);
+      if (!status.ok() && request.path != "/openapi.yaml") return MakeErrorResponse(status);
+      if (request.path == "/metrics") return RenderMetrics();
       if (auto asset = FindStaticAsset(request.path)) return std::move(*asset);
     }
     // Not not_found, which a caller with a wrong base path would read as "the key has no record".

@@ -68,8 +68,8 @@ Result<Mutation> ParseMutation(std::span<const JsonMember> members) {
 Status AuthorizeMutations(const Caller& caller, const std::vector<Mutation>& mutations) {
   std::vector<std::string_view> erased_keys;
   for (const Mutation& mutation : mutations) {
-    if (mutation.kind != Mutation::Kind::kInsert && caller.role < Role::kWriter) {
-      return MakeRoleError(caller.role, Role::kWriter);
+    if (mutation.kind != Mutation::Kind::kInsert) {
+      RP_RETURN_IF_ERROR(CheckPermission(caller.role, Permission::kOverwrite));
     }
     if (mutation.kind == Mutation::Kind::kErase) erased_keys.emplace_back(mutation.key);
   }

@@ -79,14 +79,26 @@ constexpr std::size_t kMaxUncreditedWriteBytes = 4096;
 // The exception: a follower forwards this much for a client that cannot reach the leader.
 constexpr std::size_t kMaxBypassingWriteBytes = std::size_t{64} << 10;
 
-constexpr Role GetRequiredRole(MessageType type) {
-  if (type <= MessageType::kInspect || type == MessageType::kCheckTerm ||
-      type == MessageType::kReportScans || type == MessageType::kFetchRoutes ||
-      type == MessageType::kFetchSection)
-    return Role::kReader;
-  // The write service also checks the role that each mutation needs.
-  if (type == MessageType::kWrite || type == MessageType::kRequestCredit) return Role::kInserter;
-  return type == MessageType::kAdminister ? Role::kAdmin : Role::kNode;
+constexpr Permission GetRequiredPermission(MessageType type) {
+  switch (type) {
+    case MessageType::kLocate:
+    case MessageType::kFetchRoutes:
+    case MessageType::kFetchSection:
+    case MessageType::kInspect:  // The admin service requires kRead, except to find the nodes.
+      return Permission::kLocate;
+    case MessageType::kScan:
+    case MessageType::kReportCorruption:
+    case MessageType::kCheckTerm:
+    case MessageType::kReportScans:
+      return Permission::kRead;
+    case MessageType::kWrite:  // The write service also checks what each mutation needs.
+    case MessageType::kRequestCredit:
+      return Permission::kInsert;
+    case MessageType::kAdminister:
+      return Permission::kAdminister;
+    default:
+      return Permission::kReplicate;
+  }
 }
 
 }  // namespace rpstore

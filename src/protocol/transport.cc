@@ -537,10 +537,10 @@ class PooledTransport final : public Transport {
   void RunHandler(const Channel& channel, ReplyToken token, Frame frame) {
     const FrameHeader& header = frame.header;
     const Role role = channel.connection->GetPeerRole();
-    if (role < GetRequiredRole(header.type)) {
-      return ReplyError(token, MakeRoleError(role, GetRequiredRole(header.type)));
-    }
-    if (GetRequiredRole(header.type) != Role::kNode &&
+    const Permission permission = GetRequiredPermission(header.type);
+    if (!HasPermission(role, permission))
+      return ReplyError(token, CheckPermission(role, permission));
+    if (permission != Permission::kReplicate &&
         ExceedsFieldCount(frame.body.view(), kMaxClientRequestFields)) {
       return ReplyError(token,
                         MakeStatus(StatusCode::kInvalidArgument, "the request has over {} fields",

@@ -82,7 +82,7 @@ struct TransportStats {
 // Typed messages and calls over pooled connections, for nodes and clients. Confined to one event
 // loop; never runs a callback inline; destruction drops pending callbacks. The handshake adds no
 // round trip. It checks the wire version, the recipient's node id and, when both
-// sides have one, the cluster id. Requests are checked against GetRequiredRole.
+// sides have one, the cluster id. Requests are checked against GetRequiredPermission.
 class Transport {
  public:
   static std::unique_ptr<Transport> Create(Runtime& runtime, const TransportOptions& options);

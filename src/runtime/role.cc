@@ -8,8 +8,8 @@
 namespace rpstore {
 namespace {
 
-constexpr std::array<std::string_view, 5> kRoleNames = {"reader", "inserter", "writer", "admin",
-                                                        "node"};
+constexpr std::array<std::string_view, 6> kRoleNames = {"reader", "inserter", "writer",
+                                                        "admin",  "node",     "insert-only"};
 
 }  // namespace
 
@@ -21,10 +21,15 @@ std::optional<Role> ParseRole(std::string_view name) {
   return static_cast<Role>(entry - kRoleNames.begin());
 }
 
-Status MakeRoleError(Role role, Role required_role) {
+Status CheckPermission(Role role, Permission permission) {
+  if (HasPermission(role, permission)) return Status::Ok();
+  constexpr std::array kRolesByRights = {Role::kReader, Role::kInserter, Role::kWriter,
+                                         Role::kAdmin, Role::kNode};
+  const Role sufficient_role = *std::ranges::find_if(
+      kRolesByRights, [permission](Role other) { return HasPermission(other, permission); });
   return MakeStatus(StatusCode::kPermissionDenied,
                     "the request needs the role {}, but the certificate has the role {}",
-                    GetRoleName(required_role), GetRoleName(role));
+                    GetRoleName(sufficient_role), GetRoleName(role));
 }
 
 }  // namespace rpstore

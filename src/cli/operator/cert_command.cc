@@ -73,7 +73,8 @@ const CommandRegistration kRegistration([](Command& root) {
   const auto flags = SetCertificateAction(issue, 730, IssueTlsDirectory);
   flags->role = "reader";
   issue.AddRequiredOption("--out", &flags->output_directory, "The new TLS directory");
-  issue.AddChoice("--role", &flags->role, {"node", "admin", "writer", "inserter", "reader"},
+  issue.AddChoice("--role", &flags->role,
+                  {"node", "admin", "writer", "inserter", "insert-only", "reader"},
                   "What the holder may do");
   issue.AddOption("--name", &flags->name, "The holder's name; the default is the role");
   issue.AddOption(

@@ -74,7 +74,8 @@ std::optional<ClientIdentity> ReadIdentity(SSL_SESSION* session) {
   if (data.size() < sizeof(header)) return std::nullopt;
   std::memcpy(&header, data.data(), sizeof(header));
   // A node always proves its certificate.
-  if (header.role >= Role::kNode) return std::nullopt;
+  if (header.role == Role::kNode || !HasPermission(header.role, Permission::kLocate))
+    return std::nullopt;
   return ClientIdentity{header.role,
                         std::chrono::sys_seconds(std::chrono::seconds(header.expiry_seconds)),
                         {data.begin() + sizeof(header), data.end()}};

@@ -107,7 +107,8 @@ Result<Credentials> LoadCredentials(const std::string& directory) {
   }
   const std::optional<Role> role = GetCertificateRole(SSL_CTX_get0_certificate(context));
   if (!role)
-    return make_error(certificate_path, "its OU is not node, admin, writer, inserter or reader");
+    return make_error(certificate_path,
+                      "its OU is not node, admin, writer, inserter, insert-only or reader");
   return Credentials{std::move(owner), *role};
 }
 

@@ -3,15 +3,17 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/error.h"
 #include "runtime/audit_log.h"
 
 namespace rpstore {
 namespace {
 
-Role GetRequiredRole(const wire::Mutation& mutation) {
+Permission GetRequiredPermission(const wire::Mutation& mutation) {
   if (mutation.kind() == wire::Mutation::INSERT || mutation.kind() == wire::Mutation::INSERT_BLOCKS)
-    return Role::kInserter;
-  return mutation.kind() == wire::Mutation::ERASE_RANGE ? Role::kAdmin : Role::kWriter;
+    return Permission::kInsert;
+  return mutation.kind() == wire::Mutation::ERASE_RANGE ? Permission::kAdminister
+                                                        : Permission::kOverwrite;
 }
 
 void LogErasures(const Transport& transport, const wire::WriteRequest& request) {
@@ -28,14 +30,13 @@ void LogErasures(const Transport& transport, const wire::WriteRequest& request) 
 
 Status AuthorizeWrite(const Transport& transport, const Incoming& incoming,
                       const wire::WriteRequest& request) {
-  Role required_role = Role::kInserter;
+  // A role that may overwrite or administer also has the lesser permissions.
+  Permission permission = Permission::kInsert;
   for (const wire::Mutation& mutation : request.mutations()) {
-    required_role = std::max(required_role, GetRequiredRole(mutation));
+    permission = std::max(permission, GetRequiredPermission(mutation));
   }
-  if (incoming.sender_role < required_role) {
-    return MakeRoleError(incoming.sender_role, required_role);
-  }
-  if (required_role > Role::kInserter && incoming.sender == NodeId{}) {
+  RP_RETURN_IF_ERROR(CheckPermission(incoming.sender_role, permission));
+  if (permission != Permission::kInsert && incoming.sender == NodeId{}) {
     LogErasures(transport, request);
   }
   return Status::Ok();
