@@ -1,4 +1,6 @@
 // The checks of SimCluster that inspect the replicas of every group.
+#include <algorithm>
+
 #include "simulation/harness/sim_cluster.h"
 
 namespace rpstore {
@@ -6,8 +8,15 @@ namespace {
 
 constexpr std::size_t kReplicaCount = 3;
 constexpr std::chrono::milliseconds kPollPeriod{100};
-constexpr std::chrono::milliseconds kHashTimeout{500};
-constexpr int kMaxHashAttempts = 60;
+// A replica that has not applied the hash entry by then may have lost it with its leader.
+constexpr std::chrono::milliseconds kHashStartTimeout{500};
+constexpr std::chrono::seconds kComparisonTimeout{30};  // For all attempts together.
+
+bool HasUnfinishedHash(const Node& node, std::uint64_t hash_id) {
+  return std::ranges::any_of(node.context().buckets.groups(), [hash_id](const BucketGroup* group) {
+    return group->IsHashStarted(hash_id) && !group->GetHash(hash_id);
+  });
+}
 
 }  // namespace
 
@@ -66,14 +75,17 @@ Status SimCluster::WaitUntilFullyReplicated(Duration timeout) {
   return CheckFullyReplicated();
 }
 
-Status SimCluster::CompareReplicaHashes() {
+Status SimCluster::CompareReplicaHashes(TimePoint deadline) {
   const std::uint64_t hash_id = world_.random()();
   for (const Node* running : ListRunningNodes()) {
     for (BucketGroup* group : running->context().buckets.groups()) {
       if (group->replica().IsLeader()) group->StartHash(hash_id, [](const Status&) {});
     }
   }
-  world_.RunFor(kHashTimeout);
+  world_.RunFor(kHashStartTimeout);
+  const auto is_hashing = [hash_id](const Node* node) { return HasUnfinishedHash(*node, hash_id); };
+  while (world_.Now() < deadline && std::ranges::any_of(ListRunningNodes(), is_hashing))
+    world_.RunFor(kPollPeriod);
   for (const GroupId group : ListGroups()) {
     std::multiset<std::uint64_t> hashes;
     for (const Node* running : ListRunningNodes()) {
@@ -95,11 +107,10 @@ Status SimCluster::CompareReplicaHashes() {
 }
 
 Status SimCluster::CheckReplicasAgree() {
-  Status status = CompareReplicaHashes();
-  for (int attempt = 1; attempt < kMaxHashAttempts && status.code() == StatusCode::kUnavailable;
-       ++attempt) {
-    status = CompareReplicaHashes();
-  }
+  const TimePoint deadline = world_.Now() + kComparisonTimeout;
+  Status status = CompareReplicaHashes(deadline);
+  while (status.code() == StatusCode::kUnavailable && world_.Now() < deadline)
+    status = CompareReplicaHashes(deadline);
   return status;
 }
 

@@ -120,7 +120,7 @@ class SimCluster {
   std::set<GroupId> ListGroups() const;
   Status CheckGroupFullyReplicated(GroupId group) const;
   // Returns kCorruption for different hashes, and kUnavailable if the comparison must be repeated.
-  Status CompareReplicaHashes();
+  Status CompareReplicaHashes(TimePoint deadline);
 
   SimClusterOptions options_;
   std::deque<history::Operation> history_;
