@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/error.h"
 #include "base/planted_bug.h"
+#include "bucket/state/block_mutation.h"
 #include "bucket/state/change_history.h"
 #include "bucket/state/snapshot_chunk.h"
 #include "bucket/state/state_codec.h"
@@ -81,6 +82,12 @@ void HandoffDriver::RecordMutation(const MutationView& mutation) {
   stamped_mutation.sequence = context_.state.store->GetCommitTime();
   AppendMutation(chunk, stamped_mutation);
   delta_bytes_ += chunk.size();
+}
+
+void HandoffDriver::RecordBlocks(const MutationView& mutation) {
+  if (!recording_) return;
+  VisitClippedMutations(mutation, region_.range,
+                        [this](const MutationView& part) { RecordMutation(part); });
 }
 
 void HandoffDriver::ReadSnapshotChunk() {

@@ -25,6 +25,9 @@ class HandoffDriver {
   void Abort(const Status& cause);
   // Adds a mutation that was applied to the range to the delta, unless its slots stay.
   void RecordMutation(const MutationView& mutation);
+  // Adds the part of a block mutation that lies in the range. The target must log no other value,
+  // because its purge of another range ignores this handoff.
+  void RecordBlocks(const MutationView& mutation);
   // Ends the attempt without the target's confirmation, after the current call has failed. A
   // committed range is withheld, since the target may have passed it on.
   void MarkTargetLost() { is_target_lost_ = true; }

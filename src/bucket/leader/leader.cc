@@ -170,7 +170,7 @@ void Leader::OnBlocksStored(const MutationView& mutation, std::span<const Listed
     const auto driver = drivers_.find(bucket.attempt);
     if (driver == drivers_.end()) continue;
     context_.host.runtime.HitProbe("handoff.blocks_in_delta");
-    driver->second.RecordMutation(mutation);
+    driver->second.RecordBlocks(mutation);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "bucket/state/block_mutation.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "storage/table/key_filter.h"
 
@@ -26,6 +28,29 @@ void VisitRecordMutations(const MutationView& mutation,
   VisitListedRecords(ListBlocks(mutation), {}, [&](const Entry& entry) {
     visit({kind, sequence++, entry.key, entry.value});
   });
+}
+
+void VisitClippedMutations(const MutationView& mutation, const KeyRange& range,
+                           absl::FunctionRef<void(const MutationView&)> visit) {
+  const auto is_inside = [&range](const ListedBlock& listed) {
+    return range.Contains(listed.header.first_key) && range.Contains(listed.header.last_key);
+  };
+  const ListedBlocks blocks = ListBlocks(mutation);
+  MutationView part = mutation;
+  for (auto begin = blocks.begin(), end = begin; begin != blocks.end(); begin = end) {
+    end = is_inside(*begin) ? std::find_if_not(begin, blocks.end(), is_inside) : begin + 1;
+    const std::span<const ListedBlock> part_blocks(begin, end);
+    part.key = begin->header.first_key;
+    part.value = GetListBytes(part_blocks);
+    if (is_inside(*begin)) {
+      visit(part);
+    } else if (range.Overlaps(GetListBounds(part_blocks))) {
+      VisitRecordMutations(part, [&](const MutationView& record) {
+        if (range.Contains(record.key)) visit(record);
+      });
+    }
+    part.sequence += CountListRecords(part_blocks);
+  }
 }
 
 bool HasRecordBefore(std::span<const ListedBlock> blocks, Timestamp cutoff) {

@@ -21,6 +21,11 @@ std::size_t CountRecords(const MutationView& mutation);
 void VisitRecordMutations(const MutationView& mutation,
                           absl::FunctionRef<void(const MutationView&)> visit);
 
+// Calls `visit` for mutations that together have exactly the records of `mutation` in `range`: one
+// for the blocks inside `range`, and one for each such record of a block that crosses a bound.
+void VisitClippedMutations(const MutationView& mutation, const KeyRange& range,
+                           absl::FunctionRef<void(const MutationView&)> visit);
+
 // Returns whether the key of a record is a codec key whose time is before `cutoff`.
 bool HasRecordBefore(std::span<const ListedBlock> blocks, Timestamp cutoff);
 
