@@ -182,8 +182,9 @@ void BucketStateMachine::OnBlocksStored(const MutationView& mutation,
   host_.metrics.block_records.Increment(static_cast<double>(CountListRecords(blocks)));
   for (const ListedBlock& listed : blocks) {
     write_rate_.AddEvent(apply_time_, listed.header.entry_count);
-    state_.buckets.FindBucketAt(listed.header.first_key)
-        ->write_rate.AddEvent(apply_time_, listed.header.entry_count);
+    OwnedBucket& bucket = *state_.buckets.FindBucketAt(listed.header.first_key);
+    bucket.write_rate.AddEvent(apply_time_, listed.header.entry_count);
+    state_.buckets.MarkActive(bucket);
   }
   if (leader_) leader_->OnBlocksStored(mutation, blocks);
 }

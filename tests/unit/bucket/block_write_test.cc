@@ -171,6 +171,39 @@ TEST_F(BlockWriteTest, HandoffDeltaCarriesTheBlocksOfItsRangeAndSlots) {
   }
 }
 
+// The target's purge of another range ignores this handoff, so it would miss such a value.
+TEST_F(BlockWriteTest, HandoffDeltaHasNoValueFromOutsideItsRange) {
+  // Every codec stores random bytes as they are.
+  Records records = MakeRecords("lz", 500);
+  records.merge(MakeRecords("m", 500));
+  for (auto& [key, value] : records) std::ranges::generate(value, std::ref(world_.random()));
+  is_dropped_ = IsSnapshot;
+  const Future<Status> handoff = StartHandoff(kSource, kTarget, right_);
+  WaitForProbe("handoff.snapshot_chunk_sent");
+  LoadRecords(kSource, records);
+  ASSERT_TRUE(WasProbeHit("handoff.blocks_in_delta"));
+  is_dropped_ = nullptr;
+  ASSERT_TRUE(Await(handoff).ok());
+  WaitUntilHandoffsSettle();
+  EXPECT_EQ(VerifyFile(), expected_);
+
+  std::string sent_bytes;
+  for (const SentRequest& sent : sent_requests_) sent_bytes += sent.payload.view();
+  Records sent_records = records;
+  std::erase_if(sent_records, [&](const auto& record) {
+    return sent_bytes.find(record.second) == std::string::npos;
+  });
+  ASSERT_EQ(sent_records.size(), 500);
+  EXPECT_EQ(sent_records.begin()->first, "m00000");
+}
+
+TEST_F(BlockWriteTest, LoadedBucketIsListedAsActive) {
+  world_.RunFor(10min);
+  ASSERT_THAT(GetLeader(kSource).ListActiveBucketStats(), testing::IsEmpty());
+  LoadRecords(kSource, MakeRecords("x", 300));
+  EXPECT_EQ(GetLeader(kSource).ListActiveBucketStats().size(), 1);
+}
+
 TEST_F(BlockWriteTest, BlocksThatAreLoggedAfterAFreezeAreHeldAndThenMisdirected) {
   const Future<Status> handoff = StartHandoff(kSource, kTarget, right_);
   WaitForProbe("handoff.freeze_proposed");
