@@ -1,15 +1,12 @@
 // The changes command.
 
-#include <unistd.h>
-
-#include <cerrno>
-#include <cstring>
 #include <thread>
 
 #include "base/error.h"
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/range_flags.h"
+#include "cli/resumable_output.h"
 #include "runtime/posix_file_system.h"
 #include "transfer/change_format.h"
 
@@ -61,11 +58,7 @@ class ChangePrinter {
 
   Status SaveCursor() {
     if (!cursor_path_ || options_.cursor == saved_cursor_) return Status::Ok();
-    // Only a file can be synced.
-    if (fdatasync(STDOUT_FILENO) != 0 && errno != EINVAL && errno != EROFS) {
-      return MakeStatus(StatusCode::kIoError, "cannot sync standard output: {}",
-                        std::strerror(errno));
-    }
+    RP_RETURN_IF_ERROR(SyncStandardOutput());
     const Status status =
         WriteCheckedFile(GetPosixFileSystem(), *cursor_path_, kCursorFileVersion, options_.cursor);
     if (!status.ok()) return {StatusCode::kIoError, "cannot save the cursor: " + status.message()};
@@ -151,6 +144,7 @@ Status RunChanges(Client& client, const ChangesArguments& arguments) {
   }
   Result<ChangeOptions> options = MakeOptions(arguments);
   if (!options) return options.error();
+  RP_RETURN_IF_ERROR(TerminateIncompleteOutputLine());
   ChangePrinter printer(client, std::move(*options), arguments.cursor_file);
   return arguments.follow ? FollowChanges(printer, arguments.interval) : PrintChanges(printer);
 }

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import select
 import subprocess
 
 import pytest
@@ -69,6 +70,33 @@ def test_failed_output_keeps_the_cursor(shared_cluster, tmp_path):
                                 stdout=full_disk, stderr=subprocess.PIPE, text=True)
     assert result.returncode != 0 and "standard output" in result.stderr
     assert read_changes(shared_cluster, *options) == [{"key": "C1", "value": "value"}]
+
+
+def test_reader_that_exits_without_reading_keeps_the_cursor(shared_cluster, tmp_path):
+    options = ["--prefix", "L", "--cursor-file", tmp_path / "cursor"]
+    assert read_changes(shared_cluster, *options) == []
+    shared_cluster.run_command("put", "L1", "value")
+    with subprocess.Popen(shared_cluster.make_client_command(["changes", *options]),
+                          stdout=subprocess.PIPE) as process:
+        assert select.select([process.stdout], [], [], 30)[0]
+    assert process.returncode == 3
+    assert read_changes(shared_cluster, *options) == [{"key": "L1", "value": "value"}]
+
+
+def test_appended_output_starts_a_line_after_a_partial_write(shared_cluster, tmp_path):
+    command = shared_cluster.make_client_command(
+        ["changes", "--prefix", "M", "--cursor-file", tmp_path / "cursor"])
+    records = make_records("M", 100)
+    import_records(shared_cluster, records[1:])
+    path = tmp_path / "export.jsonl"
+    with path.open("a") as output:
+        assert subprocess.run(["prlimit", "--fsize=1000", *command], stdout=output).returncode != 0
+        import_records(shared_cluster, records[:1])
+        for _ in range(2):
+            subprocess.run(command, stdout=output, check=True)
+    appended_text = path.read_text()[1000:]
+    assert appended_text.startswith("\n")
+    assert apply_changes({}, parse_lines(appended_text[1:])) == apply_changes({}, records)
 
 
 @pytest.mark.parametrize("options, message", [
