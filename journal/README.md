@@ -119,6 +119,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [scan-latency](scan-latency.md): One round trip for a small scan, and server CPU time per record.
 - [scan-timeline](scan-timeline.md): The steps and wake-ups of one scan.
 - [scan-breakdown](scan-breakdown.md): Reporting a scan's latency by phase.
+- [vector-encoder](vector-encoder.md): The storage cost of a batched record: AVX2, and chunks per partition.
 - [vector-decoder](vector-decoder.md): The client's cost of a large scan: AVX2, prefetching and recycled buffers.
 - [small-replies](small-replies.md): The bytes of a small scan.
 - [large-scans](large-scans.md): The slowest scans of 50,000 records.

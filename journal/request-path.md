@@ -3,7 +3,7 @@
 ## Problem
 
 In 0.6.0 an unbatched insert cost the servers 32 µs and the client 42, and a batched record 7.7, against floors of 15, 14 and 2.3. The targets were 0.7, 0.65 and 0.55 times those costs. **All three are missed.**
-[The comparison with 0.6.0](optimized-build.md#results) has the figures.
+[The results](#results) are below, and [vector-encoder](vector-encoder.md) has the changes to storage.
 
 ## Profiles
 
@@ -36,6 +36,65 @@ Each is below the noise of a run, so they were timed only together, before the p
 | Server, batches of 100, one run | 12.6 | 12.1 |
 
 The wrong guess was that removing an allocation removes its cost. A request's state is written once and read 30 ms later, and is uncached both times, wherever it lies.
+
+## A second attempt: finish a request while it is cached
+
+The sampled addresses showed that much of the client's stalls were second accesses, such as the look-up of a queue that the previous step had just created. A saturated thread read
+hundreds of replies, then advanced their queues, then ran their completions, then started their next calls. Each step evicted the state of the next.
+
+Both clients ran at the same time against one cluster, with 1,500 writers each. Figures are µs per insert, in all and in user space.
+
+| Change, by itself | Load | Before | After |
+|---|---|---|---|
+| After every 16 reads or 16 clients' calls, the thread runs its deferred tasks, starts the calls that they have submitted, and sends | Closed loop | 44.8, 45.9, 63.6; 30.5, 31.2, 42.1 | 44.9, 39.6, 60.4; 26.5, 24.7, 38.0 |
+| | 15,000/s. The last two runs were overloaded, and both builds failed inserts | 54.2, 49.4, 48.7; 36.8, 35.7, 35.5 | 51.8, 42.1, 44.7; 34.1, 27.0, 29.3 |
+| Each event loop of the `rpstore` program reuses the blocks that it freed last | Closed loop | 42.7, 35.6, 41.8; 26.7, 22.4, 26.1 | 35.0, 35.5, 33.4; 20.0, 21.3, 19.2 |
+| | 15,000/s, two clusters. Both failed inserts in the last run | 54.1, 59.9, 62.1; 35.9, 37.1, 39.7 | 53.0, 58.5, 60.3; 32.5, 35.4, 37.7 |
+| | The servers in those runs | 61.1, 63.9, 60.1 | 60.8, 61.2, 58.4 |
+
+Allocators with such a cache had gained nothing before, probably because a block was freed hundreds of requests before its reuse. The cache holds at most 4 MiB per loop.
+A program that links the library keeps its own allocator, and gets only the first change.
+
+Limiting the reads of an iteration would have been simpler. But a client measures its own saturation by the length of its iterations, and would have started calls faster than it read replies.
+
+### The first change made the servers slower
+
+At 2eccf2d8, an idle 32-core machine measured 27.3, 29.0 and 32.4 µs per insert in the servers, against 24.7, 25.6 and 28.0 for 0.6.0, and a fifth fewer inserts. A write counts as closed-loop if it follows a completion within 0.5 ms.
+A saturated thread had missed that by accident. Now it marked every write, and the leaders shortened their rounds. A write is therefore not marked if the previous reply waited over 1 ms in its socket.
+
+| Simultaneous clusters on separate cores, 5,000 writers | Marked | Not marked |
+|---|---|---|
+| Syncs per 1,000 inserts | 21, 13, 17, 20 | 5.7, 6.7, 4.3, 4.6 |
+| Server CPU, µs | 57.5, 53.4, 46.4, 43.7 | 47.1, 52.3, 40.5, 39.9 |
+| Thousands of inserts/s | 44, 43, 54, 60 | 46, 38, 65, 63 |
+
+### What remains
+
+| Cost | Share | Why it stays |
+|---|---|---|
+| The server's `send`, `recvmsg` and `epoll_wait` | 45% | One call each per request, with no read until `EAGAIN` and no `epoll_ctl` |
+| TCP acknowledgments without data | 1.1 to 2.0 of an insert's 3.1 to 4.0 packets | A connection is idle for longer than the kernel delays one. The second appears when the reply takes over 40 ms |
+| OpenSSL's record layer, with TLS | 18% of the server, 21% of the client | By the profile, mostly first accesses to its opaque state. Avoiding them needs a record layer of our own |
+| The client's first accesses to the route, the channel and the pending call | About 20% | Each depends on the previous one |
+
+## Results
+
+`bench/insert_cost.py --scenarios saturated batched --cores-per-node 1 --client-cores 7 --seconds 12`, release builds, alternately on an idle 32-core EPYC machine. 3e00a6fa also has commit times and the other changes of 0.7.0.
+
+| | 0.6.0 | 3e00a6fa | Ratio of the medians | Target |
+|---|---|---|---|---|
+| Server, unbatched, µs | 32.6, 29.5, 26.1 | 33.7, 29.3, 29.3 | 0.99 | 0.7 |
+| Client, unbatched, µs | 41.8, 39.7, 33.9 | 42.0, 36.6, 38.6 | 0.97 | 0.65 |
+| Server, batched, µs | 8.4, 8.3, 7.5 | 7.2, 7.4, 7.1 | 0.87 | 0.55 |
+| Thousands of unbatched inserts/s | 84, 93, 108 | 72, 81, 78 | **0.84** | |
+| Their p99, ms | 173, 145, 95 | 195, 187, 163 | 1.29 | |
+| Thousands of batched records/s | 391, 379, 443 | 470, 430, 462 | 1.18 | |
+
+The client's gains above, from a busy Xeon machine, do not show here.
+
+**The unbatched closed loop is slower in all three pairs, and the cause is not known.** The three servers were only 2.3 to 2.4 cores busy, against 2.7 to 2.8, so writers wait for something other than CPU time, or one node
+has more than its share. The loss was already in 2eccf2d8, and removing the closed-loop marks did not end it. On the Xeon machine, single runs showed none: 71,000/s for 0.6.0, and 79,000 with the marks removed.
+The next step is a run on the EPYC machine without the client's read batch handler, with the counts of paced and relayed writes and each node's CPU time.
 
 ## Not changed
 
