@@ -30,9 +30,11 @@ struct CommandDefinition {
   bool allowed_before_init = false;
 };
 
-constexpr std::array<CommandDefinition, 15> kCommands = {{
+constexpr std::array<CommandDefinition, 17> kCommands = {{
     {.name = "status", .run = admin::RunStatus, .read_only = true, .allowed_before_init = true},
     {.name = "buckets", .run = admin::RunBuckets, .read_only = true},
+    {.name = "cert-list", .run = admin::RunCertList, .read_only = true},
+    {.name = "cert-revoke", .run = admin::RunCertRevoke},
     {.name = "config-get", .run = admin::RunConfigGet, .read_only = true},
     {.name = "config-set", .run = admin::RunConfigSet},
     {.name = "init", .run = admin::RunInit, .allowed_before_init = true},
@@ -72,10 +74,21 @@ wire::AdminReply ListOtherAddresses(const Membership& membership) {
   return reply;
 }
 
-std::string AnswerPing(const Membership& membership) {
-  return admin::FormatJson(
-      {{"cluster_id", FormatHexId(membership.cluster_id())},
-       {"cluster_version", GetClusterVersionName(membership.version_gate().version())}});
+// A gateway gets no gossip. It passes the "revocation_digest" of its last reply, and gets the ids
+// of the revoked certificates if they differ.
+std::string AnswerPing(const Membership& membership, const Result<nlohmann::json>& arguments) {
+  nlohmann::json result = {
+      {"cluster_id", FormatHexId(membership.cluster_id())},
+      {"cluster_version", GetClusterVersionName(membership.version_gate().version())}};
+  const ClusterSettings& settings = membership.settings();
+  const std::string digest = fmt::format("{:016x}", settings.revocation_digest);
+  if (arguments && arguments->contains("revocation_digest") &&
+      arguments->at("revocation_digest") != digest) {
+    result["revocation_digest"] = digest;
+    nlohmann::json& ids = result["revoked_ids"] = nlohmann::json::array();
+    for (const auto& [id, description] : settings.revocations) ids.push_back(id);
+  }
+  return admin::FormatJson(result);
 }
 
 class CommandDispatcher final : public AdminService {
@@ -98,7 +111,8 @@ class CommandDispatcher final : public AdminService {
     if (!incoming.ParseBody(request))
       return {StatusCode::kInvalidArgument, "malformed AdminRequest"};
     if (request.command() == "ping") {  // A client selects a responsive node with it.
-      SendResult(incoming.reply_token, AnswerPing(context_.membership));
+      SendResult(incoming.reply_token,
+                 AnswerPing(context_.membership, ParseArguments(request.arguments_json())));
       return Status::Ok();
     }
     if (request.command() == "list-addresses") {
@@ -167,7 +181,8 @@ class CommandDispatcher final : public AdminService {
     try {
       command.run(std::make_shared<admin::Invocation>(admin::Invocation{
           context_, controller_, *step_timer, std::move(arguments), deadline,
-          guard_.Wrap(send_reply), token, caller_time, incoming.GetEarliestArrivalTime()}));
+          guard_.Wrap(send_reply), token, caller_time, incoming.GetEarliestArrivalTime(),
+          context_.transport.GetCurrentCaller()}));
     } catch (const nlohmann::json::exception& error) {
       send_reply(MakeError(StatusCode::kInvalidArgument, "invalid arguments for {}: {}",
                            command.name, error.what()));

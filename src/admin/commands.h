@@ -10,6 +10,8 @@ namespace rpstore::admin {
 void RunInit(const InvocationPointer& invocation);
 void RunConfigGet(const InvocationPointer& invocation);
 void RunConfigSet(const InvocationPointer& invocation);
+void RunCertList(const InvocationPointer& invocation);
+void RunCertRevoke(const InvocationPointer& invocation);
 void RunStatus(const InvocationPointer& invocation);
 void RunBuckets(const InvocationPointer& invocation);
 void RunCopiesList(const InvocationPointer& invocation);

@@ -12,9 +12,11 @@ namespace {
 
 constexpr std::chrono::seconds kProbeInterval{1};
 
-// Returns "" if `json` has no such member.
-std::string GetStringMember(const std::string& json, const char* name) {
-  const auto object = nlohmann::json::parse(json, nullptr, /*allow_exceptions=*/false);
+// After this long without an answered probe, the list of revoked certificates is outdated.
+constexpr std::chrono::seconds kRevocationListLifetime{10};
+
+// Returns "" if `object` has no such member.
+std::string GetStringMember(const nlohmann::json& object, const char* name) {
   return object.contains(name) && object[name].is_string() ? object[name].get<std::string>() : "";
 }
 
@@ -42,15 +44,25 @@ void GatewayMonitor::RunProbes(const std::stop_token& stop_token) {
 }
 
 Status GatewayMonitor::ProbeCluster() {
-  const Result<std::string> reply = client_->Administer("ping", "{}");
-  if (!reply) return {StatusCode::kUnavailable, reply.error().message()};
-  if (GetStringMember(*reply, "cluster_id").find_first_not_of('0') == std::string::npos)
+  const auto start_time = std::chrono::steady_clock::now();
+  const Result<std::string> text =
+      client_->Administer("ping", nlohmann::json{{"revocation_digest", revocation_digest_}}.dump());
+  if (!text) return {StatusCode::kUnavailable, text.error().message()};
+  const auto reply = nlohmann::json::parse(*text, nullptr, /*allow_exceptions=*/false);
+  if (GetStringMember(reply, "cluster_id").find_first_not_of('0') == std::string::npos)
     return {StatusCode::kUnavailable, "the cluster is not initialized: run `rpstore init`"};
+  if (tls_ && reply.contains("revoked_ids")) {
+    for (const nlohmann::json& id : reply["revoked_ids"]) {
+      if (id.is_string()) tls_->revocations()->Add(id);
+    }
+    revocation_digest_ = GetStringMember(reply, "revocation_digest");
+  }
   // Compatibility with 0.6.0: its nodes report no cluster version.
-  const std::string name = GetStringMember(*reply, "cluster_version");
+  const std::string name = GetStringMember(reply, "cluster_version");
   const bool is_previous =
       name.empty() || name == GetClusterVersionName(ClusterVersion::kRelease06);
   const std::lock_guard lock(mutex_);
+  revocation_expiry_time_ = start_time + kRevocationListLifetime;
   if (cluster_version_ != kLatestClusterVersion)
     cluster_version_ = is_previous ? ClusterVersion::kRelease06 : kLatestClusterVersion;
   return Status::Ok();
@@ -65,6 +77,14 @@ Status GatewayMonitor::CheckUpgrade(std::string_view feature) const {
   const std::lock_guard lock(mutex_);
   if (cluster_version_) return CheckUpgradeFinalized(*cluster_version_, feature);
   return {StatusCode::kUnavailable, "the gateway has not learned the cluster version yet"};
+}
+
+Status GatewayMonitor::CheckRevocationsAreCurrent() const {
+  const std::lock_guard lock(mutex_);
+  if (!tls_ || std::chrono::steady_clock::now() < revocation_expiry_time_) return Status::Ok();
+  return MakeStatus(StatusCode::kUnavailable,
+                    "the gateway has no current list of revoked certificates: {}",
+                    readiness_.ok() ? "the cluster answers slowly" : readiness_.message());
 }
 
 std::vector<prometheus::MetricFamily> GatewayMonitor::CollectMetrics() const {

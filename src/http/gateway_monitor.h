@@ -16,7 +16,7 @@ namespace rpstore {
 // The health of a gateway. It is no member of the cluster, so a thread probes that as a client.
 class GatewayMonitor final : public ServiceMonitor {
  public:
-  // `tls` is null without TLS.
+  // `tls` is null without TLS. The probes fill its RevocationList.
   GatewayMonitor(std::unique_ptr<Client> client, std::shared_ptr<const TlsContext> tls);
 
   Status CheckHealth() const override { return Status::Ok(); }
@@ -24,6 +24,7 @@ class GatewayMonitor final : public ServiceMonitor {
   // range is no reason, since it would remove every gateway from the load balancer.
   Status CheckReadiness() const override;
   Status CheckUpgrade(std::string_view feature) const override;
+  Status CheckRevocationsAreCurrent() const override;
   std::vector<prometheus::MetricFamily> CollectMetrics() const override;
 
  private:
@@ -32,9 +33,11 @@ class GatewayMonitor final : public ServiceMonitor {
 
   const std::unique_ptr<Client> client_;
   const std::shared_ptr<const TlsContext> tls_;
-  mutable std::mutex mutex_;  // Guards the next two members, which only `thread_` writes.
+  mutable std::mutex mutex_;  // Guards the next three members, which only `thread_` writes.
   Status readiness_{StatusCode::kUnavailable, "the gateway has not reached the cluster yet"};
   std::optional<ClusterVersion> cluster_version_;
+  std::chrono::steady_clock::time_point revocation_expiry_time_;
+  std::string revocation_digest_;  // Only `thread_` uses it.
   std::jthread thread_;
 };
 

@@ -137,6 +137,7 @@ class HttpConnection final : public IdleConnection,
             if (error || !role) return;
             self->caller_.role = *role;
             self->caller_.certificate_name = GetCertificateName(certificate);
+            self->caller_.certificate_id = GetCertificateId(certificate);
             self->caller_expiry_time_ = GetPeerExpiryTime(self->stream_.native_handle());
             self->ReadHeader();
           });
@@ -278,6 +279,18 @@ class HttpConnection final : public IdleConnection,
     return {StatusCode::kUnavailable, "this node's certificate has expired"};
   }
 
+  // Returns whether the caller's certificate is revoked. If so, sends the connection's last
+  // response.
+  bool RefuseIfRevoked() {
+    if (!context_.revocations ||
+        !context_.revocations->IsRevoked(caller_.role, caller_.certificate_id))
+      return false;
+    parser_->get().keep_alive(false);
+    SendResponse(MakeErrorResponse(
+        {StatusCode::kPermissionDenied, "the certificate of this connection is revoked"}));
+    return true;
+  }
+
   SocketActivity GetActivity() {
     return GetSocketActivity(beast::get_lowest_layer(stream_).socket().native_handle());
   }
@@ -312,7 +325,7 @@ class HttpConnection final : public IdleConnection,
   }
 
   void DispatchRequest() {
-    if (is_closed_) return;
+    if (is_closed_ || RefuseIfRevoked()) return;
     auto& message = parser_->get();
     const bool is_get = IsReadMethod(message);
     HttpRequest request{.method = is_get ? "GET" : message.method_string(),
@@ -347,8 +360,9 @@ class HttpConnection final : public IdleConnection,
                                              HttpResponse response) {
       response = ChargeResponse(std::move(response), is_get, *(*reference)->memory_);
       asio::post(executor,
-                 [self = std::move(*reference), response = std::move(response)]() mutable {
-                   if (self->is_closed_) return;
+                 [self = std::move(*reference), is_get, response = std::move(response)]() mutable {
+                   // A read can wait for minutes. A write has taken effect, so its result stays.
+                   if (self->is_closed_ || (is_get && self->RefuseIfRevoked())) return;
                    if (!response.memory_demand) return self->SendResponse(std::move(response));
                    self->WaitForMemory(*response.memory_demand, &HttpConnection::DispatchRequest);
                  });

@@ -29,6 +29,7 @@ struct ConnectionContext {
   MemoryBudget memory_budget;
   OriginPolicy origin_policy;
   std::shared_ptr<const TlsContext> tls;
+  std::shared_ptr<const RevocationList> revocations;  // May be null.
   std::size_t connection_count = 0;
   // The requests that still run after Close.
   std::size_t abandoned_read_count = 0;

@@ -47,6 +47,7 @@ class TcpHttpServer : public HttpServer {
       const auto context = TlsContext::Load(options.tls_directory);
       if (!context) return context.error();
       context_.tls = *context;
+      context_.revocations = options.revocations;
     }
     try {
       const auto endpoints =

@@ -6,6 +6,7 @@
 
 #include "http/http_message.h"
 #include "http/origin_policy.h"
+#include "runtime/tls/revocation_list.h"
 
 namespace rpstore {
 
@@ -15,7 +16,8 @@ struct HttpServerOptions {
   std::vector<PublicUrl> public_urls;
   std::string tls_directory;                                 // Empty for plain HTTP.
   std::size_t memory_budget_bytes = std::size_t{512} << 20;  // For request and response bodies.
-  std::size_t compression_core_count = 1;  // The cores that large responses may occupy.
+  std::size_t compression_core_count = 1;             // The cores that large responses may occupy.
+  std::shared_ptr<const RevocationList> revocations;  // May be null.
 };
 
 // An HTTP/1.1 server with its own thread, so that it never delays a node's event loop. It bounds

@@ -31,6 +31,9 @@ class HttpService {
 
   void HandleRequest(HttpRequest request, Responder respond) {
     if (!request.path.starts_with("/v1/")) return respond(RenderPage(request));
+    if (const Status status = monitor_->CheckRevocationsAreCurrent(); !status.ok()) {
+      return respond(MakeErrorResponse(status));
+    }
     prometheus::Histogram& duration = SelectHistogram(request);
     handle_api_request_(std::move(request), [this, &duration, start_time = Clock::now(),
                                              respond = std::move(respond)](HttpResponse response) {

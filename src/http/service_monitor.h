@@ -21,6 +21,8 @@ class ServiceMonitor {
   virtual Status CheckReadiness() const = 0;
   // Like CheckUpgradeFinalized, but returns kUnavailable while the cluster version is unknown.
   virtual Status CheckUpgrade(std::string_view feature) const = 0;
+  // Returns kUnavailable if this process may have missed the revocation of a certificate.
+  virtual Status CheckRevocationsAreCurrent() const { return Status::Ok(); }
   virtual std::vector<prometheus::MetricFamily> CollectMetrics() const = 0;
 };
 

@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/checksum.h"
 #include "base/error.h"
 #include "base/ids.h"
 #include "base/units.h"
@@ -22,6 +23,7 @@ constexpr std::uint64_t kMinBucketCapacityBytes = std::uint64_t{4} << 10;
 constexpr std::uint64_t kMaxBucketCapacityBytes = std::uint64_t{1} << 30;
 constexpr Duration kMinPeriod = std::chrono::seconds(1);
 constexpr std::string_view kReservationSuffix = "/reserved";
+constexpr std::string_view kRevocationPrefix = "revoked/";
 
 // Indexed by enumerator.
 constexpr std::array<std::string_view, 2> kPlacementNames = {"balanced", "scatter"};
@@ -70,6 +72,10 @@ std::string GetReservationName(const std::string& name) {
   return name + std::string(kReservationSuffix);
 }
 
+std::string GetRevocationName(const std::string& certificate_id) {
+  return std::string(kRevocationPrefix) + certificate_id;
+}
+
 Status ClusterSettings::SetValue(const std::string& name, const std::string& value) {
   const auto assign = [&name](auto& field, const auto& parsed) {
     if (!parsed) return parsed.error().AddContext(name);
@@ -99,6 +105,11 @@ Status ClusterSettings::SetValue(const std::string& name, const std::string& val
 }
 
 Status ClusterSettings::ApplyEntry(const std::string& name, SettingEntry entry) {
+  if (name.starts_with(kRevocationPrefix)) {
+    if (revocations.insert_or_assign(name.substr(kRevocationPrefix.size()), entry.text).second)
+      revocation_digest ^= ComputeChecksum(name);
+    return Status::Ok();
+  }
   const SettingEntry& stored = entries[name] = std::move(entry);
   if (name.ends_with(kReservationSuffix)) return Status::Ok();
   std::vector<std::string> lines = absl::StrSplit(stored.text, '\n');

@@ -42,6 +42,9 @@ using SettingEntries = std::map<std::string, SettingEntry>;  // By name.
 // Returns the name of the entry that holds the highest reserved change of the setting `name`.
 std::string GetReservationName(const std::string& name);
 
+// Returns the name of the entry that revokes a certificate. Such an entry is never removed.
+std::string GetRevocationName(const std::string& certificate_id);
+
 struct ClusterSettings {
   std::uint64_t bucket_capacity_bytes = std::uint64_t{32} << 20;
   PlacementPolicy placement = PlacementPolicy::kBalanced;
@@ -55,6 +58,10 @@ struct ClusterSettings {
   // Unless empty, the period that a forced recovery has replaced with `none`.
   std::string suspended_retention;
   SettingEntries entries;  // Of the settings that were ever set, and of their reservations.
+  // A JSON object for each revoked certificate, by its id. These are not among `entries`, which
+  // every node sends in each exchange of settings.
+  std::map<std::string, std::string> revocations;
+  std::uint64_t revocation_digest = 0;  // Of the ids.
 
   // Sets "bucket-capacity", "placement", "addressing", "load-split", "replace-after" or "retention"
   // from its text form, such as "32MiB", "scatter", "index", "tail", "60s" or "none".

@@ -9,6 +9,7 @@
 #include "node/ticket_key_exchange.h"
 #include "node_context/data_directory.h"
 #include "rollback/rollback_detector.h"
+#include "runtime/tls/revocation_list.h"
 #include "server/admission/read_admission.h"
 #include "server/requests/corruption_report_service.h"
 #include "server/requests/locate_service.h"
@@ -82,7 +83,9 @@ class AssembledNode : public Node {
     RP_RETURN_IF_ERROR(AssignResult(
         Membership::Start(runtime_, *transport_, metrics_, MakeMembershipOptions(self)),
         membership_));
+    ApplyRevocations();
     membership_->AddListener([this](MembershipChange change) {
+      if (change == MembershipChange::kSettings) ApplyRevocations();
       if (change != MembershipChange::kClusterVersion) return;
       spdlog::info("the cluster version is {}", GetClusterVersionName(version_gate_->version()));
       data_directory_.RaiseUpgradeStage(UpgradeStage::kFinalized);
@@ -124,6 +127,18 @@ class AssembledNode : public Node {
   Controller& controller() override { return *services_->controller; }
 
  private:
+  void ApplyRevocations() {
+    const ClusterSettings& settings = membership_->settings();
+    const std::shared_ptr<RevocationList> list = runtime_.network().GetRevocationList();
+    if (!list || std::exchange(applied_revocation_count_, settings.revocations.size()) ==
+                     settings.revocations.size()) {
+      return;
+    }
+    for (const auto& [certificate_id, description] : settings.revocations)
+      list->Add(certificate_id);
+    transport_->CloseRevokedConnections();
+  }
+
   // The gate of a node that has not joined is low, since its cluster may be unfinalized.
   Status RestoreClusterVersion() {
     const UpgradeStage stage = data_directory_.upgrade_stage();
@@ -193,6 +208,7 @@ class AssembledNode : public Node {
   Runtime& runtime_;
   const NodeOptions options_;
   Metrics metrics_;
+  std::size_t applied_revocation_count_ = 0;
   DataDirectory data_directory_{runtime_, options_.data_directory};
   const std::shared_ptr<VersionGate> version_gate_ =
       std::make_shared<VersionGate>(ClusterVersion::kRelease06);

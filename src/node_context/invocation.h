@@ -49,6 +49,7 @@ struct Invocation {
   // The caller's wall time when it sent the command. Not set for a client of 0.6.0.
   std::optional<WallTime> caller_time;
   TimePoint arrival_time;  // The earliest possible one.
+  Caller caller;
   bool has_mutated = false;
 };
 using InvocationPointer = std::shared_ptr<Invocation>;

@@ -15,6 +15,7 @@
 #include "protocol/frame.h"
 #include "protocol/peer_clocks.h"
 #include "protocol/pending_calls.h"
+#include "runtime/tls/revocation_list.h"
 
 namespace rpstore {
 namespace {
@@ -30,6 +31,8 @@ constexpr Duration kSweepInterval = std::chrono::seconds(10);
 // after this long without a batch.
 constexpr Duration kSharedConnectionTimeout = std::chrono::milliseconds(500);
 constexpr std::size_t kMaxClientRequestFields = 65536;
+
+constexpr char kRevokedMessage[] = "the client's certificate is revoked";
 
 // Whether the disconnect listeners are told of a closed channel.
 enum class CloseCause : std::uint8_t { kIdle, kFailure };
@@ -124,7 +127,16 @@ class PooledTransport final : public Transport {
     const Channel* channel = channels_.Find(current_channel_id_);
     if (channel == nullptr || !channel->connection) return {};
     const Connection& connection = *channel->connection;
-    return {connection.GetPeerRole(), connection.GetPeerName(), connection.GetPeerAddress()};
+    return {connection.GetPeerRole(), connection.GetPeerName(), connection.GetPeerAddress(),
+            connection.GetPeerCertificateId()};
+  }
+
+  void CloseRevokedConnections() override {
+    const auto is_revoked = [this](const Channel& channel) { return IsClientRevoked(channel); };
+    for (Channel* channel : channels_.SelectChannels(is_revoked)) {
+      SendGoodbye(*channel, {StatusCode::kUnavailable, kRevokedMessage});
+      RemoveChannel(*channel);
+    }
   }
 
   bool IsCallerConnected(ReplyToken token) const override {
@@ -194,6 +206,13 @@ class PooledTransport final : public Transport {
   }
 
  private:
+  bool IsClientRevoked(const Channel& channel) const {
+    if (channel.outbound) return false;
+    const std::shared_ptr<RevocationList> revocations = runtime_.network().GetRevocationList();
+    return revocations && revocations->IsRevoked(channel.connection->GetPeerRole(),
+                                                 channel.connection->GetPeerCertificateId());
+  }
+
   void StartCall(Channel& channel, MessageType type, const OutgoingBody& body, TimePoint deadline,
                  PendingCalls::Completion done) {
     Status status = SendFrame(channel, {FrameKind::kRequest, type, ++channel.last_call_id}, body);
@@ -498,6 +517,9 @@ class PooledTransport final : public Transport {
   void ReceiveRequest(Channel& channel, Frame frame) {
     const FrameHeader& header = frame.header;
     if (CloseIfBacklogged(channel)) return;
+    // The handshake may have verified the certificate just before its revocation.
+    if (!channel.received_hello && IsClientRevoked(channel))
+      channel.failure = {StatusCode::kUnavailable, kRevokedMessage};
     if (channel.failure.ok()) {
       Status status = AcceptHeader(channel, header);
       if (status.ok()) status = CheckPeerVersion(channel);

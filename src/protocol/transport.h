@@ -115,6 +115,9 @@ class Transport {
   virtual void ReplyError(ReplyToken token, const Status& status) = 0;
   // Sends a one-way message to the caller of `token`, unless that connection has closed.
   virtual void SendToCaller(ReplyToken token, MessageType type, const MessageBody& body) = 0;
+  // Closes the inbound connections whose certificates are in the network's RevocationList. Call it
+  // after each addition, since a connection is otherwise checked only until its first frame.
+  virtual void CloseRevokedConnections() = 0;
   // Identifies the sender of the request or message whose handler is running.
   virtual Caller GetCurrentCaller() const = 0;
   // Returns whether a reply can still reach the caller of `token`.

@@ -23,6 +23,7 @@ inline constexpr std::size_t kMaxUnsentBytes = std::size_t{4} << 20;
 // bounded share of each other class, in this order.
 enum class TrafficClass : std::uint8_t { kControl, kRead, kWrite, kBulk };
 
+class RevocationList;
 struct SessionTicket;
 struct TicketKey;
 
@@ -76,6 +77,8 @@ class Connection {
   virtual Role GetPeerRole() const = 0;
   // Returns the common name in the peer's certificate, or nullopt without TLS.
   virtual std::optional<std::string> GetPeerName() const { return std::nullopt; }
+  // Returns the id of the peer's certificate, or "" without TLS or before the handshake has ended.
+  virtual std::string GetPeerCertificateId() const { return ""; }
   // Returns whether the peer is a client whose certificate has expired since the handshake. Its
   // frames are still delivered, and must be refused.
   virtual bool HasClientExpired() const { return false; }
@@ -113,6 +116,8 @@ class Network {
   }
   // Replaces the keys with which this process issues and resumes TLS session tickets.
   virtual void SetTicketKeys(const std::vector<TicketKey>& /*keys*/) {}
+  // Returns the certificates that the handshakes of this process reject, or null without TLS.
+  virtual std::shared_ptr<RevocationList> GetRevocationList() const { return nullptr; }
   virtual HandshakeCounts GetHandshakeCounts() const { return {}; }
   virtual bool UsesTls() const { return GetCertificateExpiry().has_value(); }
 };

@@ -51,6 +51,7 @@ struct Caller {
   Role role = Role::kReader;
   std::optional<std::string> certificate_name;  // Absent without TLS.
   std::string address;
+  std::string certificate_id;  // See GetCertificateId. Empty without TLS.
 };
 
 }  // namespace rpstore

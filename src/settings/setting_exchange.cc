@@ -90,7 +90,8 @@ class ExchangeRound : public std::enable_shared_from_this<ExchangeRound> {
   void FinishIfDecided() {
     const std::size_t count = confirmed_times_.size();
     const bool has_majority = 2 * count > hosts_.size();
-    if (pending_call_count_ > 0 && !has_majority) return;
+    const bool awaits_all_hosts = requirement_ == SaveRequirement::kAlwaysAwaitingAllHosts;
+    if (pending_call_count_ > 0 && (!has_majority || awaits_all_hosts)) return;
     if (pending_call_count_ > 0 && awaits_clocks_ && count < kPreferredClockCount) {
       if (clock_timer_) return;
       clock_timer_ = context_.runtime.Schedule(kMaxClockWait, [this] {
@@ -101,20 +102,25 @@ class ExchangeRound : public std::enable_shared_from_this<ExchangeRound> {
     }
     if (!has_majority) return std::exchange(done_, nullptr)(MakeError(DescribeMissingHosts()));
     std::sort(confirmed_times_.begin(), confirmed_times_.end());
-    std::exchange(done_, nullptr)(ExchangeResult{
-        confirmed_times_[(count - 1) / 2], confirmed_times_[count / 2], logged_retention_version_});
+    std::exchange(done_, nullptr)(
+        ExchangeResult{confirmed_times_[(count - 1) / 2], confirmed_times_[count / 2],
+                       logged_retention_version_, ListUnconfirmedAddresses()});
   }
 
-  Status DescribeMissingHosts() const {
+  std::vector<std::string> ListUnconfirmedAddresses() const {
     std::vector<std::string> addresses;
     for (const auto& [id, host] : hosts_) {
       if (host.unconfirmed_loop_count > 0) addresses.push_back(host.address);
     }
     std::sort(addresses.begin(), addresses.end());
+    return addresses;
+  }
+
+  Status DescribeMissingHosts() const {
     return MakeStatus(StatusCode::kUnavailable,
                       "a setting needs a majority of the {} nodes, but these did not answer or "
                       "cannot write to their disks: {}",
-                      hosts_.size(), fmt::join(addresses, ", "));
+                      hosts_.size(), fmt::join(ListUnconfirmedAddresses(), ", "));
   }
 
   const NodeContext& context_;

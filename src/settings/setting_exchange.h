@@ -1,13 +1,18 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "node_context/invocation.h"
 
 namespace rpstore::admin {
 
-enum class SaveRequirement : std::uint8_t { kAlways, kUnlessDiskFull };
+enum class SaveRequirement : std::uint8_t {
+  kAlways,
+  kUnlessDiskFull,
+  kAlwaysAwaitingAllHosts,  // Like kAlways, but also waits for the minority, until its timeout.
+};
 
 // What a majority of the hosts has answered.
 struct ExchangeResult {
@@ -15,7 +20,8 @@ struct ExchangeResult {
   // late or the second too early.
   WallTime earlier_time;
   WallTime later_time;
-  std::uint64_t logged_retention_version = 0;  // The highest in their replicas.
+  std::uint64_t logged_retention_version = 0;      // The highest in their replicas.
+  std::vector<std::string> unconfirmed_addresses;  // Of the other hosts.
 };
 
 // Sends `entries`, which may be empty, to every node, and merges the nodes' entries into this

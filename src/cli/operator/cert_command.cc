@@ -1,9 +1,13 @@
-// cert create-ca and cert issue.
+// cert create-ca, issue, revoke and list-revoked.
 
 #include <filesystem>
 
 #include "base/error.h"
+#include "base/upgrade.h"
 #include "cli/command.h"
+#include "cli/connection_flags.h"
+#include "cli/operator/admin_client.h"
+#include "cli/operator/report_format.h"
 #include "runtime/tls/certificate_authority.h"
 #include "runtime/tls/tls_context.h"
 
@@ -64,8 +68,68 @@ std::shared_ptr<CertificateFlags> SetCertificateAction(Command& command, std::ui
   return flags;
 }
 
+void PrintRevocations(const nlohmann::json& revocations) {
+  PrintJsonTable(revocations, {"id", "name", "role", "revoked_at", "revoked_by"});
+}
+
+Status RevokeCertificate(Client& client, std::string path) {
+  if (std::error_code error; std::filesystem::is_directory(path, error))
+    path += fmt::format("/{}", kCertificateFile);
+  const Result<CertificateSummary> certificate = ReadCertificateSummary(path);
+  if (!certificate) return certificate.error();
+  nlohmann::json result;
+  const Status status = CallAdmin(client, "cert-revoke",
+                                  {{"id", certificate->id},
+                                   {"name", certificate->name},
+                                   {"role", GetRoleName(certificate->role)}},
+                                  result);
+  // Compatibility with 0.6.0: such a node does not know the command.
+  if (status.message().find("unknown command") != std::string::npos)
+    return CheckUpgradeFinalized(ClusterVersion::kRelease06, "`cert revoke`");
+  RP_RETURN_IF_ERROR(status);
+  fmt::print("{}:\n", result["changed"] == true ? "Revoked" : "Already revoked");
+  PrintRevocations(nlohmann::json::array({result}));
+  const auto addresses = result.value("unconfirmed_nodes", std::vector<std::string>());
+  if (!addresses.empty()) {
+    fmt::print("These nodes did not confirm it, and apply it once they reach another: {}\n",
+               fmt::join(addresses, ", "));
+  }
+  return Status::Ok();
+}
+
+Status ListRevocations(Client& client, bool prints_json) {
+  nlohmann::json result;
+  RP_RETURN_IF_ERROR(CallAdmin(client, "cert-list", {}, result));
+  if (prints_json) {
+    fmt::print("{}\n", result.dump(2));
+  } else if (result["revoked"].empty()) {
+    fmt::print("No certificate is revoked.\n");
+  } else {
+    PrintRevocations(result["revoked"]);
+  }
+  return Status::Ok();
+}
+
+void AddRevocationCommands(Command& cert) {
+  Command revoke =
+      cert.AddSubcommand("revoke", "End the access of one client certificate for good");
+  auto path = std::make_shared<std::string>();
+  revoke.AddRequiredOption(
+      "certificate", path.get(),
+      "Its TLS directory or its file, such as the copy in the authority's issued/");
+  SetClientAction(
+      revoke, [path](Client& client) { return RevokeCertificate(client, *path); },
+      kSurveyCommandTimeout);
+
+  Command list = cert.AddSubcommand("list-revoked", "List the revoked certificates");
+  auto prints_json = std::make_shared<bool>();
+  list.AddFlag("--json", prints_json.get(), "Print JSON");
+  SetClientAction(list,
+                  [prints_json](Client& client) { return ListRevocations(client, *prints_json); });
+}
+
 const CommandRegistration kRegistration([](Command& root) {
-  Command cert = root.AddSubcommand("cert", "Create the certificates for mutual TLS");
+  Command cert = root.AddSubcommand("cert", "Create and revoke the certificates for mutual TLS");
   Command create = cert.AddSubcommand("create-ca", "Create a cluster's certificate authority");
   SetCertificateAction(create, 3650, CreateAuthority);
 
@@ -80,6 +144,7 @@ const CommandRegistration kRegistration([](Command& root) {
   issue.AddOption(
       "--hosts", &flags->hosts,
       "DNS names and IP addresses of a node or a gateway, for HTTPS; a node's default is loopback");
+  AddRevocationCommands(cert);
 });
 
 }  // namespace

@@ -97,7 +97,8 @@ Result<std::unique_ptr<HttpServer>> StartGateway(const GatewayFlags& flags) {
   return StartHttpService({.server = {.listen_address = flags.http_address,
                                       .public_urls = *public_urls,
                                       .tls_directory = tls_directory,
-                                      .compression_core_count = CountUsableCores()},
+                                      .compression_core_count = CountUsableCores(),
+                                      .revocations = *tls ? (*tls)->revocations() : nullptr},
                            .client = flags.connection.GetClientOptions(),
                            .body_memory_bytes = *limit_bytes / kMemoryLimitPerBodyByte},
                           std::make_shared<GatewayMonitor>(std::move(*probe_client), *tls));

@@ -212,7 +212,8 @@ class ServerProcess {
                     .public_urls = ParsePublicUrls(flags.public_urls).value(),
                     .tls_directory = flags.tls_directory,
                     // The other half is for the event loops.
-                    .compression_core_count = CountUsableCores() / 2},
+                    .compression_core_count = CountUsableCores() / 2,
+                    .revocations = contexts.front()->runtime.network().GetRevocationList()},
          .client = {.seeds = {node_address}},
          .body_memory_bytes = flags.memory_limit.bytes / kMemoryLimitPerHttpBodyByte},
         std::make_shared<NodeMonitor>(contexts));

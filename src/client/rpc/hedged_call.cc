@@ -103,8 +103,8 @@ Location ConvertToLocation(const LocatedBucket& located) {
 void CallCommand(Context& context, const Peer& peer, wire::AdminRequest request, Duration timeout,
                  Callback<Result<std::string>> done) {
   const std::string& command = request.command();
-  const bool is_read_only =
-      command == "ping" || command == "status" || command == "buckets" || command == "config-get";
+  const bool is_read_only = command == "ping" || command == "status" || command == "buckets" ||
+                            command == "config-get" || command == "cert-list";
   request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
   // Not the corrected time, which follows the cluster's clocks.
   request.set_caller_time_us(context.runtime.GetWallTime().time_since_epoch() /

@@ -57,6 +57,7 @@ class TcpConnection final : public Connection {
   }
   Role GetPeerRole() const override { return stream_->GetPeerRole(); }
   std::optional<std::string> GetPeerName() const override { return stream_->GetPeerName(); }
+  std::string GetPeerCertificateId() const override { return stream_->GetPeerCertificateId(); }
   bool HasClientExpired() const override { return stream_->HasClientExpired(); }
   std::string GetPeerAddress() const override { return stream_->peer_address(); }
 

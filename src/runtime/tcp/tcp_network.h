@@ -34,6 +34,9 @@ class TcpNetwork final : public Network {
   std::size_t GetUnsentBytes() const override { return context_.unsent_bytes; }
   std::optional<std::chrono::sys_seconds> GetCertificateExpiry() const override;
   void SetTicketKeys(const TicketKeys& keys) override { context_.tls->SetTicketKeys(keys); }
+  std::shared_ptr<RevocationList> GetRevocationList() const override {
+    return context_.tls ? context_.tls->revocations() : nullptr;
+  }
   HandshakeCounts GetHandshakeCounts() const override { return context_.handshake_counts; }
   bool UsesTls() const override { return context_.tls != nullptr; }
 

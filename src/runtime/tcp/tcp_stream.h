@@ -91,6 +91,7 @@ class TcpStream final : public SocketPoller::Socket,
   std::optional<std::string> GetPeerName() const {
     return tls_ ? std::optional(tls_->GetPeerName()) : std::nullopt;
   }
+  std::string GetPeerCertificateId() const { return tls_ ? tls_->GetPeerCertificateId() : ""; }
   bool HasClientExpired() const { return tls_ && tls_->HasClientExpired(); }
   const std::string& peer_address() const { return peer_address_; }
 

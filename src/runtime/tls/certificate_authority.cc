@@ -1,5 +1,6 @@
 #include "runtime/tls/certificate_authority.h"
 
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/pem.h>
@@ -8,6 +9,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdint>
 #include <memory>
@@ -22,6 +24,7 @@ namespace rpstore {
 namespace {
 
 constexpr char kAuthorityKeyFile[] = "ca.key";
+constexpr std::size_t kMaxFileNamePrefixBytes = 200;
 // Certificates are backdated, so that a machine with a slow clock accepts a new one.
 constexpr std::chrono::seconds kClockTolerance = std::chrono::hours(1);
 
@@ -126,6 +129,19 @@ Result<Credential> ReadAuthority(const std::string& directory) {
                    kAuthorityCertificateFile, kAuthorityKeyFile, directory, TakeOpenSslError());
 }
 
+// `cert revoke` needs the certificate also after its holder has lost it.
+Status WriteIssuedCopy(const std::string& authority_directory, std::string name,
+                       const Credential& credential) {
+  std::ranges::replace_if(
+      name, [](char byte) { return byte == '/' || absl::ascii_iscntrl(byte); }, '_');
+  name.resize(std::min(name.size(), kMaxFileNamePrefixBytes));
+  const std::string directory = authority_directory + "/issued";
+  RP_RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectories(directory));
+  return WriteCertificate(
+      fmt::format("{}/{}.{}.crt", directory, name, GetCertificateId(credential.certificate.get())),
+      credential);
+}
+
 std::string FormatAlternativeName(const std::string& host) {
   const std::shared_ptr<ASN1_OCTET_STRING> address(a2i_IPADDRESS(host.c_str()),
                                                    ASN1_OCTET_STRING_free);
@@ -177,10 +193,31 @@ Status IssueCertificate(const std::string& authority_directory, const Certificat
   if (!names.empty()) {
     extensions.emplace_back(NID_subject_alt_name, fmt::to_string(fmt::join(names, ",")));
   }
-  RP_RETURN_IF_ERROR(WriteCredential(
-      output_directory + "/" + kPrivateKeyFile, output_directory + "/" + kCertificateFile,
-      CreateCredential(subject, extensions, request.validity, &*authority)));
+  const Result<Credential> credential =
+      CreateCredential(subject, extensions, request.validity, &*authority);
+  RP_RETURN_IF_ERROR(WriteCredential(output_directory + "/" + kPrivateKeyFile,
+                                     output_directory + "/" + kCertificateFile, credential));
+  // The authority may be on a read-only medium.
+  if (const Status status = WriteIssuedCopy(authority_directory, request.name, *credential);
+      !status.ok()) {
+    spdlog::warn("keep a copy of {}/{}, which `rpstore cert revoke` needs: {}", output_directory,
+                 kCertificateFile, status.message());
+  }
   return WriteCertificate(output_directory + "/" + kAuthorityCertificateFile, *authority);
+}
+
+Result<CertificateSummary> ReadCertificateSummary(const std::string& path) {
+  const std::shared_ptr<BIO> file(BIO_new_file(path.c_str(), "r"), BIO_free);
+  const std::shared_ptr<X509> certificate(
+      file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
+  if (!certificate) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot read a certificate from {}: {}", path,
+                     TakeOpenSslError());
+  }
+  const std::optional<Role> role = GetCertificateRole(certificate.get());
+  if (!role) return MakeError(StatusCode::kInvalidArgument, "the certificate {} has no role", path);
+  return CertificateSummary{GetCertificateId(certificate.get()),
+                            GetCertificateName(certificate.get()), *role};
 }
 
 }  // namespace rpstore

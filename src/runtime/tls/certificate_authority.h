@@ -26,4 +26,14 @@ Status CreateCertificateAuthority(const std::string& directory, std::chrono::day
 Status IssueCertificate(const std::string& authority_directory, const CertificateRequest& request,
                         const std::string& output_directory);
 
+struct CertificateSummary {
+  std::string id;  // See GetCertificateId.
+  std::string name;
+  Role role{};
+};
+
+// Reads the first certificate of the PEM file `path`. Fails with kInvalidArgument if there is none,
+// or it has no role.
+Result<CertificateSummary> ReadCertificateSummary(const std::string& path);
+
 }  // namespace rpstore

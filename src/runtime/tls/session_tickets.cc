@@ -24,8 +24,9 @@ constexpr std::size_t kSecretBytes = 32;
 struct IdentityHeader {
   Role role{};
   boost::endian::little_int64_t expiry_seconds = 0;
+  std::array<char, kCertificateIdLength> certificate_id{};
 };
-static_assert(sizeof(IdentityHeader) == 9);
+static_assert(sizeof(IdentityHeader) == 9 + kCertificateIdLength);
 
 using SessionPointer = std::unique_ptr<SSL_SESSION, decltype(&SSL_SESSION_free)>;
 
@@ -78,7 +79,8 @@ std::optional<ClientIdentity> ReadIdentity(SSL_SESSION* session) {
     return std::nullopt;
   return ClientIdentity{header.role,
                         std::chrono::sys_seconds(std::chrono::seconds(header.expiry_seconds)),
-                        {data.begin() + sizeof(header), data.end()}};
+                        {data.begin() + sizeof(header), data.end()},
+                        {header.certificate_id.begin(), header.certificate_id.end()}};
 }
 
 // Runs just before the session is encrypted. No function removes a session's certificate, so this
@@ -110,14 +112,16 @@ int RemoveCertificate(SSL* connection, void* /*argument*/) {
 }
 
 // No result asks for a new ticket, so only a verified certificate ever yields one.
-SSL_TICKET_RETURN CheckTicket(SSL* /*connection*/, SSL_SESSION* session,
+SSL_TICKET_RETURN CheckTicket(SSL* connection, SSL_SESSION* session,
                               const unsigned char* /*key_name*/, std::size_t /*key_name_bytes*/,
                               SSL_TICKET_STATUS status, void* /*argument*/) {
   if (status != SSL_TICKET_SUCCESS && status != SSL_TICKET_SUCCESS_RENEW)
     return SSL_TICKET_RETURN_IGNORE;
   const std::optional<ClientIdentity> identity = ReadIdentity(session);
-  return identity && !HasExpired(identity->expiry_time) ? SSL_TICKET_RETURN_USE
-                                                        : SSL_TICKET_RETURN_IGNORE;
+  const bool is_valid =
+      identity && !HasExpired(identity->expiry_time) &&
+      !FindRevocationList(connection)->IsRevoked(identity->role, identity->certificate_id);
+  return is_valid ? SSL_TICKET_RETURN_USE : SSL_TICKET_RETURN_IGNORE;
 }
 
 using Digest = std::array<unsigned char, SHA256_DIGEST_LENGTH>;
@@ -163,7 +167,8 @@ void AttachTicketKeys(SSL* connection, const TicketKeys& keys) {
 }
 
 void IssueTicket(SSL* connection, const ClientIdentity& identity) {
-  const IdentityHeader header{identity.role, identity.expiry_time.time_since_epoch().count()};
+  IdentityHeader header{identity.role, identity.expiry_time.time_since_epoch().count()};
+  identity.certificate_id.copy(header.certificate_id.data(), header.certificate_id.size());
   std::string data(reinterpret_cast<const char*>(&header), sizeof(header));
   data += identity.name;
   if (SSL_SESSION_set1_ticket_appdata(SSL_get_session(connection), data.data(), data.size()) == 1 &&

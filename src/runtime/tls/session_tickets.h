@@ -39,6 +39,7 @@ struct ClientIdentity {
   Role role{};
   std::chrono::sys_seconds expiry_time;
   std::string name;
+  std::string certificate_id;
 };
 
 // A client's copy of a session that it can resume.
@@ -53,7 +54,7 @@ TicketKey::Bytes GenerateTicketKey();
 void ConfigureTickets(SSL_CTX* context);
 
 // Lets a server's `connection` resume and issue tickets. `keys` must not be empty, and must outlive
-// the handshake.
+// the handshake. Requires AttachRevocationList.
 void AttachTicketKeys(SSL* connection, const TicketKeys& keys);
 // After a full handshake, sends a ticket that holds `identity` instead of the certificate, whose
 // decoding would take half of a resumption. The connection's session loses the certificate too.

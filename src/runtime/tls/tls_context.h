@@ -10,6 +10,7 @@
 
 #include "rpstore/status.h"
 #include "runtime/role.h"
+#include "runtime/tls/revocation_list.h"
 #include "runtime/tls/session_tickets.h"
 
 namespace rpstore {
@@ -39,12 +40,15 @@ class TlsContext {
   TicketKeys ListTicketKeys() const;
   // The role in this side's own certificate.
   Role role() const { return role_; }
+  // The clients that a server's TlsSession rejects.
+  const std::shared_ptr<RevocationList>& revocations() const { return revocations_; }
 
  private:
   void ReloadChangedFiles() const;
 
   std::string directory_;
   Role role_ = Role::kReader;
+  const std::shared_ptr<RevocationList> revocations_ = std::make_shared<RevocationList>();
   mutable std::mutex mutex_;  // Guards the members below.
   mutable std::shared_ptr<SSL_CTX> context_;
   mutable std::chrono::sys_seconds expiry_time_;

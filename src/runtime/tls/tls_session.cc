@@ -69,6 +69,7 @@ void TlsSession::CreateNativeSession() {
   // The call fails, and the system's list stays, if a group is missing, as in FIPS mode.
   if (!is_server_) SSL_set1_groups_list(ssl_.get(), kOfferedGroups);
   if (offered_ticket_) OfferTicket(ssl_.get(), *std::exchange(offered_ticket_, nullptr));
+  if (is_server_) AttachRevocationList(ssl_.get(), *context_->revocations());
   if (is_server_) ticket_keys_ = context_->ListTicketKeys();
   if (!ticket_keys_.empty()) AttachTicketKeys(ssl_.get(), ticket_keys_);
 }
@@ -115,6 +116,7 @@ Status TlsSession::IdentifyPeer() {
     peer_role_ = identity->role;
     client_expiry_time_ = identity->expiry_time;
     peer_name_ = std::move(identity->name);
+    peer_certificate_id_ = std::move(identity->certificate_id);
     return Status::Ok();
   }
   const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
@@ -125,9 +127,11 @@ Status TlsSession::IdentifyPeer() {
   }
   peer_role_ = role;
   peer_name_ = GetCertificateName(certificate);
+  peer_certificate_id_ = GetCertificateId(certificate);
   if (role == Role::kNode) return Status::Ok();
   client_expiry_time_ = GetPeerExpiryTime(ssl_.get());
-  if (!ticket_keys_.empty()) IssueTicket(ssl_.get(), {*role, *client_expiry_time_, peer_name_});
+  if (!ticket_keys_.empty())
+    IssueTicket(ssl_.get(), {*role, *client_expiry_time_, peer_name_, peer_certificate_id_});
   return Status::Ok();
 }
 

@@ -50,6 +50,7 @@ class TlsSession {
   bool IsEstablished() const { return peer_role_.has_value(); }
   Role GetPeerRole() const { return peer_role_.value_or(Role::kReader); }
   const std::string& GetPeerName() const { return peer_name_; }
+  const std::string& GetPeerCertificateId() const { return peer_certificate_id_; }
   bool IsResumed() const;
   // Whether the peer is no node, and its certificate has expired since the handshake. A node closes
   // its own connections, unless it has renewed its certificate.
@@ -71,6 +72,7 @@ class TlsSession {
   const std::shared_ptr<const TlsContext> context_;
   const bool is_server_;
   std::string peer_name_;
+  std::string peer_certificate_id_;
   std::shared_ptr<TicketCache> tickets_;
   std::shared_ptr<const SessionTicket> offered_ticket_;  // Until the handshake starts.
   TicketKeys ticket_keys_;                               // Of a server, during the handshake.

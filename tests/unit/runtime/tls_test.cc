@@ -260,6 +260,24 @@ TEST_F(TlsResumptionTest, OtherNodeResumesWithTheClientsRoleAndNameAndIssuesNoTi
   EXPECT_EQ(tickets_->ticket, ticket);
 }
 
+TEST_F(TlsResumptionTest, RevokedCertificateNeitherResumesNorPassesFullHandshake) {
+  ASSERT_EQ(ConnectTo(issuer_), "full");
+  const std::string certificate_id = server_session_->GetPeerCertificateId();
+  const ContextPointer other = LoadServer(node_path_, {key_});
+  ASSERT_EQ(ConnectTo(other), "resumed");
+  EXPECT_EQ(server_session_->GetPeerCertificateId(), certificate_id);
+  other->revocations()->Add(certificate_id);
+  EXPECT_THAT(ConnectTo(other), HasSubstr("certificate revoked"));
+  EXPECT_EQ(ConnectTo(issuer_), "resumed");
+}
+
+TEST_F(TlsResumptionTest, NodeCertificateIsAcceptedAlthoughItsIdIsRevoked) {
+  client_context_ = TlsContext::Load(node_path_).value();
+  ASSERT_EQ(ConnectTo(issuer_), "full");
+  issuer_->revocations()->Add(server_session_->GetPeerCertificateId());
+  EXPECT_EQ(ConnectTo(issuer_), "full");
+}
+
 TEST_F(TlsResumptionTest, TicketNeedsItsKeyAndAnUnknownOneIsReplaced) {
   ASSERT_EQ(ConnectTo(issuer_), "full");
   EXPECT_EQ(ConnectTo(LoadServer(node_path_, {})), "full");
