@@ -9,7 +9,8 @@ namespace {
 using std::chrono::microseconds;
 using Seconds = std::chrono::duration<double>;
 
-constexpr Duration kTlsHandshakeCost = microseconds(1500);  // Measured in journal/transport.md.
+// Of a resumed session, as nearly all are. See journal/tls-connections.md.
+constexpr Duration kTlsHandshakeCost = microseconds(300);
 // Suspensions are log-uniform between the first two. Long ones have a Pareto distribution between
 // the last two.
 constexpr Seconds kMinSuspension{0.005};
