@@ -12,7 +12,7 @@ A scan of 50,000 records was 14 MB on the wire, which is over a second at 100 Mb
 | Plain HTTP in front, TLS behind | Refused: anyone who connects would gain the gateway's role |
 | **A client certificate that may also serve HTTPS** | Chosen. The gateway checks the caller as a node does, and the nodes check the gateway, so a request has the lower role |
 
-`cert issue` gives `serverAuth` to every certificate with `--hosts`. Such a key cannot pose as a node, because clients check the server's role.
+`cert issue` gives `serverAuth` to a client's certificate only with `--gateway`. At first `--hosts` sufficed, which made the right to serve HTTPS a side effect. Such a key cannot pose as a node, because clients, those of 0.6.0 too, check the server's role.
 Readiness uses `ping`, since `status` asks every node. Only the cluster version, which decides whether `deadline` is accepted, needs `status`, and only until the upgrade is finalized.
 
 With 32 callers of 8 and 14 MB results, peak resident memory was 122 MiB under a limit of 128 MiB, and 207 MiB under 256 MiB. The first left no slack, so 256 MiB is the minimum.

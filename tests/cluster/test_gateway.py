@@ -110,7 +110,7 @@ def test_request_needs_the_role_of_both_caller_and_gateway(start_cluster, tmp_pa
     for gateway_role in "reader", "admin":
         directory = tmp_path / f"gateway-{gateway_role}"
         run_rpstore("cert", "issue", "--ca-dir", tmp_path / "ca", "--role", gateway_role,
-                    "--hosts", "127.0.0.1", "--out", directory, check=True)
+                    "--gateway", "--hosts", "127.0.0.1", "--out", directory, check=True)
         with run_gateway(tmp_path, cluster.seeds, "--tls-dir", directory) as gateway:
             for role in roles:
                 context = create_context(role)

@@ -97,7 +97,8 @@ def test_http_api_of_node_permits_only_inserts(tls_cluster, certificates):
 def test_gateway_permits_only_inserts(tls_cluster, certificates, tmp_path, gateway_role,
                                       caller_role):
     run_rpstore("cert", "issue", "--ca-dir", certificates["node"].parent / "ca", "--role",
-                gateway_role, "--hosts", "127.0.0.1", "--out", tmp_path / "tls", check=True)
+                gateway_role, "--gateway", "--hosts", "127.0.0.1", "--out", tmp_path / "tls",
+                check=True)
     with run_gateway(tmp_path, tls_cluster.seeds, "--tls-dir", tmp_path / "tls") as gateway:
         check_http_is_insert_only(gateway, certificates[caller_role])
 

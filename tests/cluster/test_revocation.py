@@ -12,6 +12,7 @@ from previous_release import get_previous_binary_path, restart_with_binary
 from test_tls import open_https_connection, send_https_request
 
 PROPAGATION_SECONDS = 5
+GATEWAY_OPTIONS = ["--gateway", "--hosts", "127.0.0.1"]
 
 
 @pytest.fixture
@@ -56,7 +57,7 @@ def test_revocation_ends_open_connections_of_only_that_certificate(start_tls_clu
     cluster = start_tls_cluster(node_count=4)
     revoked = certificates["reader"]
     same_name = issue_certificate(tmp_path, "same-name", "reader")
-    gateway_tls = issue_certificate(tmp_path, "gateway", "writer", "--hosts", "127.0.0.1")
+    gateway_tls = issue_certificate(tmp_path, "gateway", "writer", *GATEWAY_OPTIONS)
     followers = [Process([get_binary_path(), "changes", "--route", "R1", "--follow",
                           "--cursor-file", f"{directory}.cursor", "--seeds", cluster.seeds,
                           "--tls-dir", directory], directory.with_suffix(".log"))
@@ -152,7 +153,7 @@ def test_open_writer_is_refused_and_stores_nothing_more(start_tls_cluster, certi
 
 def test_gateway_without_current_list_refuses_requests(start_tls_cluster, certificates, tmp_path):
     cluster = start_tls_cluster()
-    gateway_tls = issue_certificate(tmp_path, "gateway", "writer", "--hosts", "127.0.0.1")
+    gateway_tls = issue_certificate(tmp_path, "gateway", "writer", *GATEWAY_OPTIONS)
     cluster.run_command("cert", "revoke", gateway_tls)
     with run_gateway(tmp_path, cluster.seeds, "--tls-dir", gateway_tls,
                      expected_log="revoked") as gateway:

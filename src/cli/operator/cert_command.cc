@@ -23,6 +23,7 @@ struct CertificateFlags {
   std::string role;
   std::optional<std::string> name;
   std::vector<std::string> hosts;
+  bool is_gateway = false;
 };
 
 // The ca.crt of a TLS directory names the authorities that its holder trusts.
@@ -43,7 +44,9 @@ Status CreateAuthority(const CertificateFlags& flags) {
 
 Status IssueTlsDirectory(const CertificateFlags& flags) {
   CertificateRequest request{ParseRole(flags.role).value(), flags.name.value_or(flags.role),
-                             flags.hosts, std::chrono::days(flags.days)};
+                             flags.hosts, std::chrono::days(flags.days), flags.is_gateway};
+  if (flags.is_gateway && flags.hosts.empty())
+    return {StatusCode::kInvalidArgument, "--gateway needs --hosts, which names the gateway"};
   if (request.role == Role::kNode && request.hosts.empty()) {
     request.hosts = {"localhost", "127.0.0.1", "::1"};
   }
@@ -144,6 +147,7 @@ const CommandRegistration kRegistration([](Command& root) {
   issue.AddOption(
       "--hosts", &flags->hosts,
       "DNS names and IP addresses of a node or a gateway, for HTTPS; a node's default is loopback");
+  issue.AddFlag("--gateway", &flags->is_gateway, "Let the certificate serve HTTPS under --hosts");
   AddRevocationCommands(cert);
 });
 

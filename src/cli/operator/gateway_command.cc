@@ -35,7 +35,7 @@ struct GatewayFlags {
               "ID@HOST:PORT,... as `rpstore status` shows it; the default is the local cluster"},
              {"--cluster-id", &connection.cluster_id, "Use only the cluster with this id"},
              {"--tls-dir", &connection.tls_directory,
-              "Directory from `rpstore cert issue --hosts NAME`. A request needs its role both in "
+              "Directory from `rpstore cert issue --gateway`. A request needs its role both in "
               "that certificate and in the caller's"},
              {"--public-urls", &public_urls, kPublicUrlsHelp},
              {"--memory-limit", &memory_limit,
@@ -76,8 +76,7 @@ Result<std::shared_ptr<const TlsContext>> LoadTls(const GatewayFlags& flags) {
   if (X509_check_purpose(SSL_CTX_get0_certificate(handle.get()), X509_PURPOSE_SSL_SERVER, 0) == 1)
     return tls;
   return MakeError(StatusCode::kInvalidArgument,
-                   "the certificate in {} cannot serve HTTPS; issue one with --hosts, which names "
-                   "the gateway",
+                   "the certificate in {} cannot serve HTTPS; issue one with --gateway and --hosts",
                    directory);
 }
 

@@ -181,8 +181,8 @@ Status IssueCertificate(const std::string& authority_directory, const Certificat
   }
   const Attributes subject = {{NID_organizationalUnitName, std::string(GetRoleName(request.role))},
                               {NID_commonName, request.name}};
-  // A gateway has hosts and a client's role. Its key cannot pose as a node, whose role is checked.
-  const bool is_server = request.role == Role::kNode || !request.hosts.empty();
+  // A gateway has a client's role. Its key cannot pose as a node, whose role is checked.
+  const bool is_server = request.role == Role::kNode || request.is_gateway;
   Attributes extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                            {NID_key_usage, "critical,digitalSignature"},
                            {NID_ext_key_usage, is_server ? "serverAuth,clientAuth" : "clientAuth"},

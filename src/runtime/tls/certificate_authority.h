@@ -12,9 +12,10 @@ namespace rpstore {
 struct CertificateRequest {
   Role role = Role::kReader;
   std::string name;  // The subject's common name.
-  // The DNS names and IP addresses under which HTTPS clients reach a node.
+  // The DNS names and IP addresses under which HTTPS clients reach a node or a gateway.
   std::vector<std::string> hosts;
   std::chrono::days validity{365};
+  bool is_gateway = false;  // Lets a client's certificate serve HTTPS.
 };
 
 // Both functions create the directory if needed, use ECDSA P-256 keys that only the owner can

@@ -165,6 +165,16 @@ TEST_F(TlsTest, ClientCertificateCannotServe) {
   ExpectRefusal("certificate purpose");
 }
 
+TEST_F(TlsTest, GatewayCertificateCannotPoseAsNode) {
+  const std::string client_path = IssueDirectory("ca", Role::kReader);
+  const std::string gateway_path = directory_.path() + "/gateway";
+  const CertificateRequest request{
+      Role::kAdmin, "test", {"127.0.0.1"}, days(1), /*is_gateway=*/true};
+  ASSERT_TRUE(IssueCertificate(directory_.path() + "/ca", request, gateway_path).ok());
+  ConnectAndSend(client_path, gateway_path);
+  ExpectRefusal("does not have the role node");
+}
+
 TEST_F(TlsTest, UnusableFilesAreReportedAtStart) {
   EXPECT_THAT(EventLoop::Create({directory_.path()}).error().message(),
               HasSubstr("ca.crt: No such file"));
