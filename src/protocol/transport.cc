@@ -26,6 +26,9 @@ constexpr Duration kReconnectDelay = std::chrono::milliseconds(20);
 constexpr int kMaxReconnectDelayDoublings = 5;
 // Also the time within which an inbound connection must send a valid frame.
 constexpr Duration kSweepInterval = std::chrono::seconds(10);
+// Connections that were opened together expire together, on every node. Closing hundreds at once
+// stalls all replicas of a group at the same time. See journal/synchronized-stalls.md.
+constexpr Duration kIdleCloseInterval = std::chrono::milliseconds(250);
 // Two nodes send their group batches over the connection that the one with the lower id opened, so
 // that TCP acknowledgments travel with data. The other node falls back to a connection of its own
 // after this long without a batch.
@@ -52,7 +55,7 @@ class PooledTransport final : public Transport {
       : runtime_(runtime),
         options_(options),
         pending_calls_(runtime, [this](PendingCalls::Key key) { FailExpiredCall(key); }),
-        sweep_timer_(runtime.ScheduleRepeating(kSweepInterval, [this] { CloseIdleChannels(); })) {}
+        sweep_timer_(runtime.ScheduleRepeating(kSweepInterval, [this] { SweepChannels(); })) {}
 
   ~PooledTransport() override {
     if (listening_) runtime_.network().StopListening();
@@ -355,17 +358,42 @@ class PooledTransport final : public Transport {
     return true;
   }
 
-  void CloseIdleChannels() {
+  bool IsIdle(const Channel& channel, TimePoint now) const {
+    return channel.outbound && channel.pending_call_count == 0 &&
+           now - channel.last_used_time >= options_.idle_timeout;
+  }
+
+  void SweepChannels() {
     const TimePoint now = runtime_.Now();
-    const auto is_idle = [&](const Channel& channel) {
-      const Duration idle_time = now - channel.last_used_time;
-      if (channel.outbound) {
-        return IsAbandoned(channel) ||
-               (channel.pending_call_count == 0 && idle_time >= options_.idle_timeout);
-      }
-      return (!channel.received_hello || !channel.failure.ok()) && idle_time >= kSweepInterval;
+    const auto is_unusable = [&](const Channel& channel) {
+      if (channel.outbound)
+        return IsAbandoned(channel) || (!channel.connection && IsIdle(channel, now));
+      return (!channel.received_hello || !channel.failure.ok()) &&
+             now - channel.last_used_time >= kSweepInterval;
     };
-    for (const Channel* channel : channels_.SelectChannels(is_idle)) RemoveChannel(*channel);
+    const auto has_expired = [&](const Channel& channel) {
+      return is_unusable(channel) || IsIdle(channel, now);
+    };
+    idle_channel_ids_.clear();
+    for (const Channel* channel : channels_.SelectChannels(has_expired)) {
+      if (is_unusable(*channel)) {
+        RemoveChannel(*channel);
+      } else {
+        idle_channel_ids_.push_back(channel->id);
+      }
+    }
+    CloseNextIdleChannel();
+  }
+
+  void CloseNextIdleChannel() {
+    while (!idle_channel_ids_.empty()) {
+      const Channel* channel = channels_.Find(idle_channel_ids_.back());
+      idle_channel_ids_.pop_back();
+      if (channel == nullptr || !IsIdle(*channel, runtime_.Now())) continue;
+      RemoveChannel(*channel);
+      idle_close_timer_ = runtime_.Schedule(kIdleCloseInterval, [this] { CloseNextIdleChannel(); });
+      return;
+    }
   }
 
   void PostFailure(PendingCalls::Completion done, Status status) {
@@ -597,6 +625,8 @@ class PooledTransport final : public Transport {
   TransportStats stats_;
   MessageCounts received_counts_;
   MessageCounts sent_counts_;
+  std::vector<std::uint64_t> idle_channel_ids_;  // As of the last sweep.
+  std::unique_ptr<Timer> idle_close_timer_;
   std::unique_ptr<Timer> sweep_timer_;
   CallbackGuard guard_;
 };

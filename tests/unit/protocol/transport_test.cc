@@ -402,6 +402,34 @@ TEST_F(TransportTest, OutboundLimitClosesIdleConnections) {
   EXPECT_EQ(caller.GetStats().open_connections, 1);
 }
 
+TEST_F(TransportTest, ConnectionsThatExpireTogetherCloseGraduallyUnlessUsedAgain) {
+  constexpr std::uint64_t kServerCount = 60;
+  std::vector<Peer> servers;
+  for (std::uint64_t index = 0; index < kServerCount; ++index) {
+    SimulatedMachine& machine = world_.AddMachine();
+    servers.push_back({NodeId{100 + index}, machine.address()});
+    ASSERT_TRUE(
+        StartTransport(machine, {.self = servers.back().id}).Listen(machine.address()).ok());
+  }
+  Transport& caller = StartTransport(world_.AddMachine(), {.idle_timeout = seconds(55)});
+  const auto call_server = [&](const Peer& server) {
+    caller.Call(server, MessageType::kPing, MakeBody(""), {}, seconds(1), [](auto) {});
+  };
+  for (const Peer& server : servers) call_server(server);
+  world_.RunFor(seconds(59));
+  std::uint64_t open_count = caller.GetStats().open_connections;
+  ASSERT_EQ(open_count, kServerCount);
+  for (int second = 0; second < 30; ++second) {
+    if (second == 3) call_server(servers[kServerCount / 2]);
+    world_.RunFor(seconds(1));
+    const std::uint64_t previous_count =
+        std::exchange(open_count, caller.GetStats().open_connections);
+    EXPECT_LE(previous_count, open_count + 5) << second;
+  }
+  EXPECT_EQ(open_count, 1);
+  EXPECT_TRUE(caller.GetHandshakeTime(servers[kServerCount / 2]));
+}
+
 TEST_F(TransportTest, BacklogClosesTheConnection) {
   Transport& caller = StartTransport(world_.AddMachine(), {.max_queued_bytes = 1000});
   server_machine_.Pause();
