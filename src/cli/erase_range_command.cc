@@ -144,7 +144,7 @@ Result<std::vector<KeyRange>> ListSelectedRanges(Client& client, ScanOptions opt
     const Result<ScanResult> result = client.Scan(options);
     if (!result) return MakeError(result.error().AddContext("nothing was erased"));
     if (result->records.empty()) return ranges;
-    const KeyRange route_range = client::GetRouteRange(client::GetRoute(result->records[0].key));
+    const KeyRange route_range = GetRouteRange(GetRoute(result->records[0].key));
     ranges.push_back(route_range.Intersect(bounds));
     options.from = route_range.high;
   }

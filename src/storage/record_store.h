@@ -13,6 +13,7 @@
 #include "base/key_region.h"
 #include "base/metrics.h"
 #include "format/block.h"
+#include "rpstore/changes.h"
 #include "rpstore/key_codec.h"
 #include "runtime/runtime.h"
 #include "storage/bloom_filter.h"
@@ -39,6 +40,9 @@ struct ReadOptions {
   // and without tombstones. Older partitions, tables and blocks are skipped without I/O. The byte
   // bounds apply to the other blocks, so an empty result may cover only a part of the range.
   std::optional<CommitTime> changed_after;
+  // Blocks within one route of another shard are skipped without I/O, so the result may lack the
+  // keys of other shards, or have outdated versions of them.
+  Shard shard;
   // A large read copies even cached blocks on a WorkClass::kQuery worker, not on the event loop.
   bool has_low_priority = false;
   // A read has at least one block of each run, whatever `max_bytes` is. If some hold large values,

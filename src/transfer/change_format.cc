@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "client/changes/shard_filter.h"
+#include "base/shard_filter.h"
 #include "transfer/record_output.h"
 
 namespace rpstore {
@@ -54,7 +54,7 @@ Result<Shard> ParseShard(std::string_view text) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the shard is \"{}\", not an index and a count such as 3/16", text);
   }
-  if (Status status = client::ValidateShard(shard); !status.ok()) return MakeError(status);
+  if (Status status = ValidateShard(shard); !status.ok()) return MakeError(status);
   return shard;
 }
 

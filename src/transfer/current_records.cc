@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "client/changes/shard_filter.h"
+#include "base/shard_filter.h"
 
 namespace rpstore {
 
@@ -21,17 +21,16 @@ CurrentRecordsEnd StreamCurrentRecords(Client& client, const ChangeOptions& sele
     return {window.status, resume_key, window.is_complete ? window.cursor : ""};
   }
   // Compatibility with 0.6.0: windows are refused until the upgrade is finalized.
-  const ScanEnd scan =
-      client.ScanStream({.from = resume_key,
-                         .to = selection.to,
-                         .require_time = selection.require_time,
-                         .routes = selection.routes},
-                        [&](ScanResult batch) {
-                          std::erase_if(batch.records, [&](const Record& record) {
-                            return !client::IsKeyInShard(record.key, selection.shard);
-                          });
-                          return deliver(std::move(batch));
-                        });
+  const ScanEnd scan = client.ScanStream({.from = resume_key,
+                                          .to = selection.to,
+                                          .require_time = selection.require_time,
+                                          .routes = selection.routes},
+                                         [&](ScanResult batch) {
+                                           std::erase_if(batch.records, [&](const Record& record) {
+                                             return !IsKeyInShard(record.key, selection.shard);
+                                           });
+                                           return deliver(std::move(batch));
+                                         });
   return {scan.status, resume_key};
 }
 

@@ -198,3 +198,19 @@ def test_only_plain_backups_precede_the_finalized_upgrade(start_cluster, tmp_pat
     erase_all(cluster)
     cluster.run_command("restore", target)
     assert scan_records(cluster) == records
+
+
+def test_shards_together_read_the_data_about_once(start_cluster, tmp_path):
+    cluster = start_cluster(http=True)
+    records = make_route_records("a", 5000)
+    import_records(cluster, records)
+
+    def measure_sent_bytes(shard_count):
+        start_bytes = cluster.sum_metrics().get("rpstore_scan_sent_bytes_total", 0)
+        for index in range(shard_count):
+            cluster.run_command("backup", tmp_path / f"chain{shard_count}",
+                                "--shard", f"{index}/{shard_count}")
+        assert list_points(tmp_path / f"chain{shard_count}")[0][3] == str(len(records))
+        return cluster.sum_metrics()["rpstore_scan_sent_bytes_total"] - start_bytes
+
+    assert measure_sent_bytes(8) < 2 * measure_sent_bytes(1)

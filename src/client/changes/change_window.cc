@@ -6,7 +6,7 @@
 #include "base/checksum.h"
 #include "base/error.h"
 #include "base/planted_bug.h"
-#include "client/changes/shard_filter.h"
+#include "base/shard_filter.h"
 #include "client/scan/operation.h"
 #include "client/scan/route_filter.h"
 #include "client/scan/scan_extension.h"
@@ -88,7 +88,8 @@ class ChangeWindow final : public Operation {
     if (!cursor) return EndWindow(cursor.error());
     end_.was_resumed = cursor->resume_key.has_value();
     position_ = std::max(range_.low, cursor->resume_key.value_or(""));
-    state_ = std::make_shared<WindowState>(*cursor, !options_.cursor.empty(), start_time_);
+    state_ = std::make_shared<WindowState>(*cursor, options_.shard, !options_.cursor.empty(),
+                                           start_time_);
     const auto scan =
         std::make_shared<ScanExtension>(ScanExtension{.shard = options_.shard, .window = state_});
     StartScanStream(context_, MakeScanOptions({position_, range_.high}), start_time_,

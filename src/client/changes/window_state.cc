@@ -15,6 +15,8 @@ constexpr std::size_t kMaxUndeliveredBytes = std::size_t{256} << 10;
 
 void WindowState::FillRequest(TimePoint now, wire::WindowRequest& request) const {
   request.set_min_commit_time(cursor_.min_commit_time);
+  request.set_shard_index(shard_.index);
+  request.set_shard_count(shard_.count);
   request.set_elapsed_us((now - start_time_) / std::chrono::microseconds(1));
 }
 

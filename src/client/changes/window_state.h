@@ -6,6 +6,7 @@
 #include "client/changes/change_cursor.h"
 #include "protocol/client.pb.h"
 #include "routing/coverage_set.h"
+#include "rpstore/changes.h"
 #include "runtime/runtime.h"
 
 namespace rpstore::client {
@@ -20,8 +21,8 @@ class WindowState {
   };
 
   // Without `has_copy`, the consumer has no record that a removal could concern.
-  WindowState(const ChangeCursor& cursor, bool has_copy, TimePoint start_time)
-      : cursor_(cursor), has_copy_(has_copy), start_time_(start_time) {}
+  WindowState(const ChangeCursor& cursor, Shard shard, bool has_copy, TimePoint start_time)
+      : cursor_(cursor), shard_(shard), has_copy_(has_copy), start_time_(start_time) {}
 
   bool is_incremental() const { return cursor_.min_commit_time != 0; }
   void FillRequest(TimePoint now, wire::WindowRequest& request) const;
@@ -40,6 +41,7 @@ class WindowState {
 
  private:
   ChangeCursor cursor_;
+  const Shard shard_;
   const bool has_copy_;
   const TimePoint start_time_;
   CoverageSet erased_;

@@ -4,8 +4,8 @@
 #include <list>
 
 #include "base/error.h"
+#include "base/shard_filter.h"
 #include "base/units.h"
-#include "client/changes/shard_filter.h"
 #include "client/scan/decode_batch.h"
 #include "client/scan/fetcher.h"
 #include "client/scan/merger.h"

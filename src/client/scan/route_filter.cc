@@ -34,15 +34,6 @@ Result<std::string> EncodeTimeSuffix(Timestamp time) {
 
 }  // namespace
 
-std::string_view GetRoute(std::string_view key) {
-  const std::size_t size = key.find('/');
-  return key.substr(0, size == std::string_view::npos ? 0 : size);
-}
-
-KeyRange GetRouteRange(std::string_view route) {
-  return {std::string(route) + '/', std::string(route) + '0'};  // '0' follows '/'.
-}
-
 Result<RouteFilter> RouteFilter::Create(const RouteSelection& selection) {
   RouteFilter filter;
   Status status = filter.SetTimeBounds(selection.since, selection.until);

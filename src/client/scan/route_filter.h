@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/key_range.h"
+#include "base/key_route.h"
 #include "client/scan/scan_order.h"
 #include "rpstore/types.h"
 
@@ -50,10 +51,5 @@ class RouteFilter {
   bool is_interval_ = false;
   bool has_time_bound_ = false;
 };
-
-// Returns the text before the first '/' of `key`, or an empty view if it has none.
-std::string_view GetRoute(std::string_view key);
-// Returns the keys that start with `route` and '/'.
-KeyRange GetRouteRange(std::string_view route);
 
 }  // namespace rpstore::client

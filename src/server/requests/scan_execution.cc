@@ -105,7 +105,10 @@ ScanExecution::ScanExecution(const NodeContext& context, Locator& locator, ReadA
       stale_image_(request.header().forwards() > 0),
       done_(std::move(done)) {
   if (stale_image_) reply_.mutable_header()->set_forwards(request.header().forwards());
-  if (window_) budget_.changed_after = GetChangedAfter(*window_);
+  if (window_) {
+    budget_.changed_after = GetChangedAfter(*window_);
+    budget_.shard = {window_->shard_index(), window_->shard_count()};
+  }
 }
 
 void ScanExecution::SetQuery(std::shared_ptr<const query::RecordQuery> query,

@@ -1,7 +1,11 @@
 #include "storage/read/changed_blocks.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
+
 #include <iterator>
+#include "base/shard_filter.h"
 
 namespace rpstore::storage {
 namespace {
@@ -10,15 +14,15 @@ bool OverlapsAny(const KeyRange& clip, std::span<const KeyRange* const> others) 
   return std::ranges::any_of(others, [&](const KeyRange* other) { return other->Overlaps(clip); });
 }
 
-// Returns a part of `source` for each sequence of consecutive changed blocks in `range`.
-std::vector<ReadSource> ListChangedParts(const ReadSource& source, const KeyRange& range,
-                                         CommitTime changed_after) {
+// Returns a part of `source` for each sequence of consecutive selected blocks in `range`.
+std::vector<ReadSource> ListSelectedParts(const ReadSource& source, const KeyRange& range,
+                                          absl::FunctionRef<bool(std::size_t)> is_block_selected) {
   std::vector<ReadSource> parts;
   const TableContents& contents = *source.contents;
   const BlockInterval interval = contents.FindOverlappingBlocks(source.clip.Intersect(range));
   for (std::size_t begin = interval.begin, end = 0; begin < interval.end; begin = end + 1) {
     end = begin;
-    while (end < interval.end && contents.GetMaxCommitTime(end) > changed_after) ++end;
+    while (end < interval.end && is_block_selected(end)) ++end;
     if (end == begin) continue;
     parts.emplace_back(source).clip =
         source.clip.Intersect({std::string(contents.GetBlock(begin).first_key),
@@ -46,7 +50,9 @@ std::vector<ReadSource> SelectChangedBlocks(std::span<const ReadSource> sources,
   std::vector<ReadSource> selected;  // In reverse order.
   std::vector<const KeyRange*> changed_clips;
   for (auto source = sources.rbegin(); source != sources.rend(); ++source) {
-    std::vector<ReadSource> parts = ListChangedParts(*source, range, changed_after);
+    std::vector<ReadSource> parts = ListSelectedParts(*source, range, [&](std::size_t index) {
+      return source->contents->GetMaxCommitTime(index) > changed_after;
+    });
     if (OverlapsAny(source->clip, changed_clips)) {
       selected.push_back(*source);
     } else {
@@ -55,6 +61,19 @@ std::vector<ReadSource> SelectChangedBlocks(std::span<const ReadSource> sources,
     if (!parts.empty()) changed_clips.push_back(&source->clip);
   }
   std::reverse(selected.begin(), selected.end());
+  return selected;
+}
+
+std::vector<ReadSource> SelectShardBlocks(std::span<const ReadSource> sources,
+                                          const KeyRange& range, Shard shard) {
+  std::vector<ReadSource> selected;
+  for (const ReadSource& source : sources) {
+    std::vector<ReadSource> parts = ListSelectedParts(source, range, [&](std::size_t index) {
+      const BlockInfo block = source.contents->GetBlock(index);
+      return !IsForeignSpan(block.first_key, block.last_key, shard);
+    });
+    std::ranges::move(parts, std::back_inserter(selected));
+  }
   return selected;
 }
 

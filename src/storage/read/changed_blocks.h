@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "rpstore/changes.h"
 #include "storage/table/table.h"
 
 // Selects, without I/O, the input of a read with ReadOptions::changed_after. Commit times need not
@@ -16,5 +17,9 @@ void RemoveUnchangedTables(std::vector<const TableRef*>& tables, CommitTime chan
 // Returns the parts of the loaded `sources` that a read of `range` needs.
 std::vector<ReadSource> SelectChangedBlocks(std::span<const ReadSource> sources,
                                             const KeyRange& range, CommitTime changed_after);
+
+// The same for ReadOptions::shard.
+std::vector<ReadSource> SelectShardBlocks(std::span<const ReadSource> sources,
+                                          const KeyRange& range, Shard shard);
 
 }  // namespace rpstore::storage

@@ -258,6 +258,9 @@ void ReadTables(StoreContext& context, std::vector<const TableRef*> tables, cons
                if (options.changed_after) {
                  *sources = SelectChangedBlocks(*sources, lookahead, *options.changed_after);
                }
+               if (options.shard.count > 1) {
+                 *sources = SelectShardBlocks(*sources, lookahead, options.shard);
+               }
                ApplyFiltersToPointRead(lookahead, *sources);
                ReadSources(context, *sources, lookahead, filter, options, std::move(done));
              });

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/error.h"
-#include "client/changes/shard_filter.h"
+#include "base/shard_filter.h"
 #include "transfer/backup.h"
 #include "transfer/bulk_writer.h"
 #include "transfer/chain/run_reader.h"
@@ -97,7 +97,7 @@ class PointRestore::TaskRun {
   }
 
   bool IsSelected(std::string_view key) const {
-    return client::IsKeyInShard(key, restore_.selection_.shard) &&
+    return IsKeyInShard(key, restore_.selection_.shard) &&
            restore_.selection_.slots.Contains(key) &&
            (!restore_.route_filter_ || restore_.route_filter_->MatchesKeyInRanges(key));
   }
@@ -224,8 +224,7 @@ bool PointRestore::NeedsShard(Shard shard) const {
 
 void PointRestore::AddTasks(std::size_t lineage_index, const KeyRange& range) {
   const Lineage& lineage = lineages_[lineage_index];
-  if (range.empty() ||
-      client::FindForeignRouteEnd(range.low, lineage.front().name.shard) >= range.high) {
+  if (range.empty() || FindForeignRouteEnd(range.low, lineage.front().name.shard) >= range.high) {
     return;
   }
   const Run& largest = *std::ranges::max_element(

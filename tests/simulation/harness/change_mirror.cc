@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "client/changes/shard_filter.h"
+#include "base/shard_filter.h"
 
 namespace rpstore {
 
@@ -67,8 +67,7 @@ Status ChangeMirror::CompareWithScan(const std::function<bool(std::string_view)>
   if (!scan) return scan.error();
   Records expected;
   for (const Record& record : scan->records) {
-    if (client::IsKeyInShard(record.key, options_.shard))
-      expected.emplace(record.key, record.value);
+    if (IsKeyInShard(record.key, options_.shard)) expected.emplace(record.key, record.value);
   }
   std::vector<std::pair<std::string, std::string>> differences;
   std::ranges::set_symmetric_difference(expected, records_, std::back_inserter(differences));

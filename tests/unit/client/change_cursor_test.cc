@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "client/changes/shard_filter.h"
+#include "base/shard_filter.h"
 
 namespace rpstore::client {
 namespace {

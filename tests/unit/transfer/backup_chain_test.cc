@@ -5,7 +5,7 @@
 #include <map>
 #include <random>
 
-#include "client/changes/shard_filter.h"
+#include "base/shard_filter.h"
 #include "support/memory_object_store.h"
 #include "transfer/chain/chain_backup.h"
 #include "transfer/chain/point_restore.h"
@@ -107,7 +107,7 @@ class ChainModel {
     std::erase_if(after.copy, is_erased);
     ChangeBatch changes;
     for (const auto& record : after.live) {
-      if (!client::IsKeyInShard(record.first, options.shard)) continue;
+      if (!IsKeyInShard(record.first, options.shard)) continue;
       after.copy[record.first] = record.second;
       const auto old = before.live.find(record.first);
       if (old == before.live.end() || old->second != record.second || is_erased(record)) {

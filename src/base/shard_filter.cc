@@ -1,10 +1,10 @@
-#include "client/changes/shard_filter.h"
+#include "base/shard_filter.h"
 
 #include "base/checksum.h"
 #include "base/error.h"
-#include "client/scan/route_filter.h"
+#include "base/key_route.h"
 
-namespace rpstore::client {
+namespace rpstore {
 
 Status ValidateShard(Shard shard) {
   if (shard.index < shard.count) return Status::Ok();
@@ -19,9 +19,14 @@ bool IsKeyInShard(std::string_view key, Shard shard) {
   return ComputeChecksum(route.empty() ? key : route) % shard.count == shard.index;
 }
 
+bool IsForeignSpan(std::string_view first_key, std::string_view last_key, Shard shard) {
+  const std::string_view route = GetRoute(first_key);
+  return !route.empty() && route == GetRoute(last_key) && !IsKeyInShard(first_key, shard);
+}
+
 std::optional<std::string> FindForeignRouteEnd(std::string_view bound, Shard shard) {
   if (IsKeyInShard(bound, shard) || GetRoute(bound).empty()) return std::nullopt;
   return GetRouteRange(GetRoute(bound)).high;
 }
 
-}  // namespace rpstore::client
+}  // namespace rpstore
