@@ -249,6 +249,10 @@ Status RunRestore(Client& client, const RestoreArguments& arguments) {
         StatusCode::kInvalidArgument,
         "--base and --from-part apply only to a plain backup, without routes, --shard and --as-of"};
   }
+  if (!target->has_chain) {  // Names the keys that a salvaged backup lacks.
+    const Result<VerifiedBackup> backup = OpenBackup(arguments.target, resolved.selection.range);
+    if (!backup) return backup.error();
+  }
   return RestorePoint(client, *target->store, resolved);
 }
 

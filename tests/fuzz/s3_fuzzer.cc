@@ -14,7 +14,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
        {"", "AWS_REGION", "AWS_ENDPOINT_URL", "AWS_SESSION_TOKEN", "AWS_MAX_ATTEMPTS"}) {
     const auto options = rpstore::ParseS3Options(
         "s3://" + (fuzzed_name.empty() ? bytes : "bucket"), [&](std::string_view name) {
-          if (name == fuzzed_name) return bytes;
+          if (name == fuzzed_name) return std::string(data, data + size);
           return std::string(name.find("ACCESS_KEY") == std::string_view::npos ? "" : "key");
         });
     if (!options) continue;

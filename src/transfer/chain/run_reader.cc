@@ -130,7 +130,7 @@ Result<const Entry*> LineageReader::ReadRecord() {
 
 // At one key, the later run comes first: its record replaces, and its interval hides, the others.
 bool LineageReader::IsAfter(std::size_t left_run, std::size_t right_run) const {
-  const auto order = readers_[left_run].GetKey() <=> readers_[right_run].GetKey();
+  const int order = readers_[left_run].GetKey().compare(readers_[right_run].GetKey());
   return order == 0 ? left_run < right_run : order > 0;
 }
 

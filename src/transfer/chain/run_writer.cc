@@ -78,7 +78,8 @@ void RunWriter::Discard() {
 
 Status RunWriter::AddErased(const KeyInterval& interval) {
   RP_RETURN_IF_ERROR(CloseChunkIfFull(interval.from));
-  const KeyRange& range = erased_.emplace_back(interval.from, interval.to.value_or(GetEndKey()));
+  erased_.push_back({interval.from, interval.to.value_or(GetEndKey())});
+  const KeyRange& range = erased_.back();
   chunk_raw_bytes_ += range.low.size() + range.high.size() + kEntryOverheadBytes;
   return Status::Ok();
 }

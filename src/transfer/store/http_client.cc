@@ -25,8 +25,10 @@ struct CurlLibrary {
     return module == nullptr ? nullptr : reinterpret_cast<Function*>(dlsym(module, name));
   }
 
+// NOLINTBEGIN(bugprone-macro-parentheses): it declares a member.
 #define RP_CURL_FUNCTION(name) \
   decltype(curl_##name)* name = FindFunction<decltype(curl_##name)>("curl_" #name)
+  // NOLINTEND(bugprone-macro-parentheses)
   RP_CURL_FUNCTION(global_init);
   RP_CURL_FUNCTION(easy_init);
   RP_CURL_FUNCTION(easy_reset);
