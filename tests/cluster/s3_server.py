@@ -1,7 +1,9 @@
 """A SeaweedFS server on loopback, and a proxy that injects faults into its requests."""
 
+import hashlib
 import http.client
 import json
+import ssl
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
@@ -32,30 +34,36 @@ def run_seaweedfs(directory: Path) -> Iterator[int]:
             [WEED_PATH, f"-logdir={directory}", "server", f"-dir={directory}", "-ip=127.0.0.1",
              "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=1024",
              "-s3", f"-s3.config={config_path}", "-s3.port.iceberg=0",
+             "-master.electionTimeout=1s", "-master.heartbeatInterval=100ms",
              f"-s3.localSocket={directory}/s3", f"-filer.localSocket={directory}/filer",
              *(f"{option}={port}" for option, port in ports.items())], directory / "weed.log")
         stack.callback(server.kill)
-        wait_until(lambda: _create_bucket(ports["-s3.port"]), "SeaweedFS has created a bucket")
+        wait_until(lambda: _put(ports["-s3.port"], BUCKET, ""), "SeaweedFS has created a bucket")
+        wait_until(lambda: _put(ports["-s3.port"], f"{BUCKET}/ready", "x"), "SeaweedFS stores data")
         yield ports["-s3.port"]
 
 
-def _create_bucket(port: int) -> bool:
+def _put(port: int, path: str, body: str) -> bool:
     return subprocess.run(
         ["curl", "--silent", "--fail", "--noproxy", "*", "--max-time", "10", "--request", "PUT",
          "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}",
-         f"http://127.0.0.1:{port}/{BUCKET}"], capture_output=True, check=False).returncode == 0
+         "--header", f"x-amz-content-sha256: {hashlib.sha256(body.encode()).hexdigest()}",
+         "--header", "Content-Type: application/octet-stream", "--data", body,
+         f"http://127.0.0.1:{port}/{path}"], capture_output=True, check=False).returncode == 0
 
 
 class FaultProxy(ThreadingHTTPServer):
-    """Forwards requests to `server_port`. `choose_fault(method, path)` returns one of:
+    """Forwards requests to `target_port`. `choose_fault(method, path)` returns one of:
 
     None; "refuse", for status 503; "cut_request", which forwards half of the body;
     "cut_response", which forwards the request and half of the response; "corrupt", which changes
     a byte of the request's body.
     """
 
-    def __init__(self, target_port: int) -> None:
+    def __init__(self, target_port: int, tls: ssl.SSLContext | None = None) -> None:
         super().__init__(("127.0.0.1", 0), _ProxyHandler)
+        if tls:
+            self.socket = tls.wrap_socket(self.socket, server_side=True)
         self.target_port = target_port
         self.choose_fault: Callable[[str, str], str | None] = lambda method, path: None
         self.last_headers: dict[str, str] = {}

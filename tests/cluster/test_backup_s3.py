@@ -4,6 +4,7 @@ import collections
 import itertools
 import os
 import shutil
+import ssl
 import subprocess
 import threading
 
@@ -120,7 +121,7 @@ def test_corrupted_upload_is_refused(shared_cluster, proxy, monkeypatch):
     assert "holds no backup" in run_rpstore("list-backups", target).stderr
 
 
-def test_listing_of_several_pages_is_whole(shared_cluster, s3_port, tmp_path):
+def test_listing_of_several_pages_is_whole(shared_cluster, s3_port):
     target = f"s3://{BUCKET}/long"
     shared_cluster.run_command("backup", target)
     subprocess.run(["curl", "--silent", "--fail", "--request", "PUT", "--data", "", "--parallel",
@@ -148,3 +149,20 @@ def test_wrong_settings_are_named(proxy, monkeypatch):
     proxy.last_headers = {}
     status, message = list_backups()
     assert status == 2 and "AWS_SECRET_ACCESS_KEY" in message and not proxy.last_headers
+
+
+def test_https_needs_a_trusted_certificate(shared_cluster, s3_port, tmp_path, monkeypatch):
+    certificate_path, key_path = tmp_path / "server.crt", tmp_path / "server.key"
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=s3",
+                    "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", key_path,
+                    "-out", certificate_path], check=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(certificate_path, key_path)
+    with FaultProxy(s3_port, tls) as server:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"https://127.0.0.1:{server.server_port}")
+        result = shared_cluster.run_command("backup", f"s3://{BUCKET}/tls", check=False)
+        assert result.returncode == 2 and "certificate" in result.stderr
+        monkeypatch.setenv("AWS_CA_BUNDLE", str(certificate_path))
+        shared_cluster.run_command("backup", f"s3://{BUCKET}/tls")
+        assert [point[5] for point in list_points(f"s3://{BUCKET}/tls")] == ["complete"]
+        server.shutdown()
