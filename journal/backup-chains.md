@@ -32,6 +32,23 @@ A plain backup keeps its format, for the scripts and the rollback of 0.6.0. It i
 | zstd, as in a plain backup | 71.9 | 1.46 to 1.74 µs |
 | **Columns, as in storage** | 50.2 | 0.78 µs |
 
+## What a shard costs the nodes
+
+At first only the client skipped foreign routes, once a bucket bound or a cut key had named one. With many routes in a bucket, each shard fetched much of the data.
+Now the request names the shard, and a read omits the blocks whose first and last key have the same foreign route. That needs only the table index. A scan without a shard pays one comparison.
+
+| Bytes sent per record by 16 shards together; one process needs 50 | Client only | With the node's skip |
+|---|---|---|
+| Full, 16 routes | 74 | 50 to 51 |
+| Full, 1,000 routes | 364 | 77 |
+| Increment of 102,000 records, 16 routes | 266 | 57 to 59 |
+| The same, 1,000 routes | 670 | 410 |
+
+Single figures are single runs. The remainder is blocks with several routes. Filtering their records on the node would save the bytes, but each shard would still make it decode them, so that was not built.
+
+With 10 million records, one run each, a chain's backup took 4.8 s and 427 MiB, or 5.2 s to SeaweedFS on the same cores; a plain one 7.5 s and 774 MiB.
+Their restores took 12.0 s and 193 MiB, 13.9 s, and 14.9 s and 387 MiB. The comparison with an equal cluster took 2.6 s. Three nodes limit a restore, so more shards on one machine gain nothing.
+
 ## S3
 
 Objects are bounded instead of multipart, so an interrupted upload leaves nothing that a listing hides. libcurl signs the requests.
