@@ -246,9 +246,13 @@ bool GroupCaller::CheckTimeout(Attempt& attempt, TimePoint now) {
   const bool is_lost_forward =
       group_ == GroupId{} && shared_.last_prompt_send_time >= GetStallTime(attempt);
   // The replies may have become slower since the attempt got its timeout.
-  if (now >= GetStallTime(attempt) && !IsQueuedAtRecipient(attempt, now) &&
-      (is_lost_forward || TryAdmitResend(now))) {
-    return true;
+  if (now >= GetStallTime(attempt)) {
+    const bool is_queued = IsQueuedAtRecipient(attempt, now);
+    if (!is_queued && (is_lost_forward || TryAdmitResend(now))) return true;
+    // The link to a relay carries the look-ups.
+    if (is_queued && !attempt.is_relayed)
+      link_probe_.SendIfDue(context_.runtime, *context_.transport, attempt.target,
+                            attempt.send_time);
   }
   context_.runtime.HitProbe("client.write_timeout_extended");
   attempt.timeout = now - attempt.send_time + GetExpectedLatency();

@@ -224,6 +224,18 @@ TEST(ClientWriteTest, WriteIsResentWithinHalfOfItsTimeoutOnlyIfNoPollFindsTheLea
   }
 }
 
+TEST(ClientWriteTest, WriteThatWaitsForAnActiveLeaderProbesItsLinkAtDoublingIntervals) {
+  MockCluster cluster(/*seed=*/1, {.timeout = std::chrono::seconds(30)});
+  ASSERT_TRUE(cluster.Put("a", "0").ok());
+  cluster.is_leader_active = true;
+  ScriptWrites(cluster, {{.delay = milliseconds(700)}, {.delay = milliseconds(11'000)}});
+  EXPECT_TRUE(cluster.Put("a", "1").ok());
+  EXPECT_EQ(cluster.world.GetProbeCount("transport.link_probed"), 0);
+  cluster.world.RunFor(std::chrono::seconds(10));
+  EXPECT_TRUE(cluster.Put("a", "2").ok());
+  EXPECT_EQ(cluster.world.GetProbeCount("transport.link_probed"), 4);
+}
+
 TEST(ClientWriteTest, RetryBudgetBoundsTheLoadOnAnOverloadedLeader) {
   constexpr std::size_t kWriteCount = 2000;
   MockCluster cluster;
