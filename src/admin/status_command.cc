@@ -11,6 +11,7 @@
 #include "admin/seed_suggestion.h"
 #include "admin/status_problems.h"
 #include "base/upgrade.h"
+#include "cluster_report/busiest_clients.h"
 #include "cluster_report/busiest_keys.h"
 #include "cluster_report/cluster_collector.h"
 #include "cluster_report/lease_quorum.h"
@@ -270,6 +271,7 @@ json DescribeCluster(const Membership& membership, const ClusterReport& cluster)
   AddRetainedCopies(cluster, kMaxSummarizedCopies, status);
   status["busiest_routes"] = ListBusiestRoutes(cluster);
   status["busiest_ranges"] = ListBusiestRanges(cluster);
+  status["busiest_clients"] = ListBusiestClients(cluster);
   return status;
 }
 

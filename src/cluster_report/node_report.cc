@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "cluster_report/busiest_clients.h"
 #include "cluster_report/busiest_keys.h"
 #include "cluster_report/dead_leases.h"
 #include "cluster_report/node_purge.h"
@@ -173,7 +174,10 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
   report.set_reads_per_second(self.load.reads_per_second);
   report.set_index_lookups(
       static_cast<std::uint64_t>(GetIndexLookupCounter(context.metrics).Value()));
-  if (request.lists_busiest()) ReportBusiest(context.buckets, report);
+  if (request.lists_busiest()) {
+    ReportBusiest(context.buckets, report);
+    ReportBusiestClients(context.transport, report);
+  }
   for (const std::string& address : context.membership.ListDuplicateAddresses()) {
     report.add_duplicate_addresses(address);
   }

@@ -5,6 +5,7 @@
 #include <span>
 #include <string_view>
 
+#include "protocol/client_traffic.h"
 #include "protocol/frame.h"
 #include "protocol/replay_window.h"
 #include "protocol/transport.h"
@@ -73,6 +74,7 @@ struct Channel {
   std::size_t pending_call_count = 0;                       // Outbound only.
   TimePoint first_unanswered_call_time = TimePoint::max();  // Since the last received frame.
   ReplayWindow replay_window;                               // Inbound only.
+  ConnectionTraffic traffic;                                // Inbound only, of a client.
 };
 
 }  // namespace rpstore

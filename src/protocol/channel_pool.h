@@ -35,6 +35,10 @@ class ChannelPool {
   // Makes `channel`, which is inbound, the result of FindShared for its peer.
   void MarkShared(Channel& channel) { shared_[channel.peer_id] = &channel; }
   Channel* FindShared(NodeId node) const;
+  // The order varies between runs.
+  void VisitChannels(absl::FunctionRef<void(const Channel&)> visitor) const {
+    for (const auto& [id, channel] : channels_) visitor(*channel);
+  }
   // Returns the matching channels in order of id.
   std::vector<Channel*> SelectChannels(absl::FunctionRef<bool(const Channel&)> predicate) const;
   Channel* FindLeastRecentlyUsed(absl::FunctionRef<bool(const Channel&)> predicate) const;

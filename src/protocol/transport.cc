@@ -49,6 +49,12 @@ TrafficClass GetTrafficClass(const Channel& channel, const Frame& frame) {
   return frame.body.size() > kMaxUncreditedWriteBytes ? TrafficClass::kBulk : TrafficClass::kWrite;
 }
 
+// Whether requests of `type`, and their replies, count toward the traffic of a client.
+bool IsMeasured(const Channel& channel, MessageType type) {
+  return channel.peer_id == NodeId{} && !channel.outbound && type != MessageType::kInspect &&
+         type != MessageType::kAdminister && type != MessageType::kPing;
+}
+
 class PooledTransport final : public Transport {
  public:
   PooledTransport(Runtime& runtime, const TransportOptions& options)
@@ -129,9 +135,7 @@ class PooledTransport final : public Transport {
   Caller GetCurrentCaller() const override {
     const Channel* channel = channels_.Find(current_channel_id_);
     if (channel == nullptr || !channel->connection) return {};
-    const Connection& connection = *channel->connection;
-    return {connection.GetPeerRole(), connection.GetPeerName(), connection.GetPeerAddress(),
-            connection.GetPeerCertificateId()};
+    return GetCaller(*channel->connection);
   }
 
   void CloseRevokedConnections() override {
@@ -152,6 +156,16 @@ class PooledTransport final : public Transport {
   }
 
   TransportStats GetStats() const override { return stats_; }
+
+  std::vector<BusyClient> ListBusiestClients(std::size_t max_count) const override {
+    std::vector<ClientRanking::OpenConnection> connections;
+    channels_.VisitChannels([&connections](const Channel& channel) {
+      if (channel.traffic.client_key != 0)
+        connections.push_back({channel.connection.get(), &channel.traffic});
+    });
+    return client_ranking_.ListBusiest(connections, max_count, runtime_.Now());
+  }
+
   const MessageCounts& GetReceivedCounts() const override { return received_counts_; }
   const MessageCounts& GetSentCounts() const override { return sent_counts_; }
 
@@ -309,6 +323,8 @@ class PooledTransport final : public Transport {
 
   void RemoveChannel(const Channel& channel) {
     if (channel.connection) --stats_.open_connections;
+    if (channel.traffic.client_key != 0)
+      client_ranking_.AddClosedConnection(*channel.connection, channel.traffic, runtime_.Now());
     channels_.Remove(channel);
   }
 
@@ -428,6 +444,8 @@ class PooledTransport final : public Transport {
     ++stats_.messages_sent;
     sent_counts_.CountFrame(channel.peer_id, header.type);
     stats_.bytes_sent += *frame_bytes;
+    if (header.kind == FrameKind::kReply && IsMeasured(channel, header.type))
+      channel.traffic.counter.AddReply(*frame_bytes);
     return Status::Ok();
   }
 
@@ -570,6 +588,14 @@ class PooledTransport final : public Transport {
       channels_.MarkShared(channel);
     }
 
+    if (IsMeasured(channel, header.type)) {
+      ConnectionTraffic& traffic = channel.traffic;
+      if (traffic.client_key == 0)
+        traffic.client_key = ComputeClientKey(GetCaller(*channel.connection));
+      traffic.counter.AddRequest(channel.last_used_time,
+                                 frame.body.size() + frame.attachment.size());
+    }
+
     ReplyToken token;
     if (header.kind == FrameKind::kRequest) {
       if (!channel.replay_window.Admit(header.call_id)) {
@@ -623,6 +649,7 @@ class PooledTransport final : public Transport {
   PendingCalls pending_calls_;  // Invariant: the channel of every call is in `channels_`.
   std::vector<std::pair<ReplyToken, std::string>> deferred_replies_;
   TransportStats stats_;
+  ClientRanking client_ranking_;
   MessageCounts received_counts_;
   MessageCounts sent_counts_;
   std::vector<std::uint64_t> idle_channel_ids_;  // As of the last sweep.

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/cluster_version.h"
 #include "base/ids.h"
@@ -14,6 +15,8 @@
 #include "runtime/runtime.h"
 
 namespace rpstore {
+
+struct BusyClient;
 
 using MessageBody = google::protobuf::MessageLite;
 
@@ -126,6 +129,9 @@ class Transport {
   virtual std::size_t GetUnsentBytes(ReplyToken token) const = 0;
 
   virtual TransportStats GetStats() const = 0;
+  // Ranks the clients by their requests of the last seconds, except operator commands. Visits every
+  // connection.
+  virtual std::vector<BusyClient> ListBusiestClients(std::size_t max_count) const = 0;
   // A peer counts as a client until its hello has been accepted.
   virtual const MessageCounts& GetReceivedCounts() const = 0;
   virtual const MessageCounts& GetSentCounts() const = 0;

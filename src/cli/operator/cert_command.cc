@@ -75,10 +75,28 @@ void PrintRevocations(const nlohmann::json& revocations) {
   PrintJsonTable(revocations, {"id", "name", "role", "revoked_at", "revoked_by"});
 }
 
+// An id is accepted only if a node vouches for it, so that a mistyped one cannot seem to succeed.
+Result<CertificateSummary> FindBusyCertificate(Client& client, const std::string& certificate_id) {
+  nlohmann::json cluster;
+  if (const Status status = CallAdmin(client, "status", {}, cluster); !status.ok())
+    return MakeError(status);
+  for (const nlohmann::json& entry : cluster["busiest_clients"]) {
+    const std::optional<Role> role = ParseRole(entry.value("role", ""));
+    if (role && entry.value("certificate_id", "") == certificate_id)
+      return CertificateSummary{certificate_id, entry.value("name", ""), *role};
+  }
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "none of the busiest clients in `rpstore status` has the certificate id {}; give "
+      "the certificate's file",
+      certificate_id);
+}
+
 Status RevokeCertificate(Client& client, std::string path) {
-  if (std::error_code error; std::filesystem::is_directory(path, error))
-    path += fmt::format("/{}", kCertificateFile);
-  const Result<CertificateSummary> certificate = ReadCertificateSummary(path);
+  std::error_code ignored;
+  if (std::filesystem::is_directory(path, ignored)) path += fmt::format("/{}", kCertificateFile);
+  const Result<CertificateSummary> certificate =
+      IsCertificateId(path) ? FindBusyCertificate(client, path) : ReadCertificateSummary(path);
   if (!certificate) return certificate.error();
   nlohmann::json result;
   const Status status = CallAdmin(client, "cert-revoke",
@@ -117,9 +135,9 @@ void AddRevocationCommands(Command& cert) {
   Command revoke =
       cert.AddSubcommand("revoke", "End the access of one client certificate for good");
   auto path = std::make_shared<std::string>();
-  revoke.AddRequiredOption(
-      "certificate", path.get(),
-      "Its TLS directory or its file, such as the copy in the authority's issued/");
+  revoke.AddRequiredOption("certificate", path.get(),
+                           "Its TLS directory, its file, such as the copy in the authority's "
+                           "issued/, or its id among the busiest clients of `status`");
   SetClientAction(
       revoke, [path](Client& client) { return RevokeCertificate(client, *path); },
       kSurveyCommandTimeout);

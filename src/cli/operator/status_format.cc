@@ -58,6 +58,7 @@ void PrintBusiest(const char* heading, json rows, const std::vector<std::string>
   if (rows.empty()) return;
   rows.erase(rows.begin() + std::min(std::ssize(rows), kMaxRowCount), rows.end());
   for (json& row : rows) {
+    if (!row.contains("nodes")) continue;
     std::vector<std::string> nodes = row["nodes"];
     if (nodes.size() > kMaxNodeCount) {
       nodes[kMaxNodeCount] = fmt::format("+{}", nodes.size() - kMaxNodeCount);
@@ -86,6 +87,9 @@ void PrintStatus(json status) {
                {"route", "writes_per_second", "groups", "nodes"});
   PrintBusiest("Busiest ranges:", status["busiest_ranges"],
                {"writes_per_second", "reads_per_second", "nodes", "low", "high", "slots"});
+  PrintBusiest(
+      "Busiest clients:", status["busiest_clients"],
+      {"name", "role", "host", "requests_per_second", "bytes_per_second", "certificate_id"});
   absl::c_stable_partition(status["nodes"], [](const json& node) { return node.at("up") != true; });
   for (json& node : status["nodes"]) {
     node["state"] = node["up"] == true ? "up" : "down";

@@ -7,6 +7,7 @@
 #include <array>
 #include <functional>
 
+#include "protocol/client_traffic.h"
 #include "protocol/scan_report.pb.h"
 
 namespace rpstore {
@@ -14,6 +15,7 @@ namespace {
 
 constexpr Duration kLogInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxLoggedBytes = 1024;
+constexpr std::size_t kLoggedClientCount = 3;
 constexpr std::array<std::pair<const char*, std::uint64_t>, 5> kMaxRecordsBySizeClass = {
     {{"0-100", 100},
      {"101-10000", 10'000},
@@ -24,7 +26,7 @@ constexpr std::array<std::pair<const char*, std::uint64_t>, 5> kMaxRecordsBySize
 }  // namespace
 
 ScanReportService::ScanReportService(Runtime& runtime, Metrics& metrics, Transport& transport)
-    : runtime_(runtime) {
+    : runtime_(runtime), transport_(transport) {
   for (const auto& [name, max_record_count] : kMaxRecordsBySizeClass) {
     const prometheus::Labels labels = {{"size_class", name}};
     size_classes_.push_back(
@@ -57,7 +59,17 @@ void ScanReportService::HandleReport(const Incoming& incoming) {
   std::string text = report.slow_scan().substr(0, kMaxLoggedBytes);
   absl::c_replace_if(text, std::not_fn(absl::ascii_isprint), '?');
   runtime_.HitProbe("scan.slow_scan_logged");
-  spdlog::info("slow scan: {}", text);
+  spdlog::info("slow scan: {}; busiest clients of this node: {}", text, DescribeBusiestClients());
+}
+
+// A ranking visits every connection, and scans are slow when the node has no time to spare.
+const std::string& ScanReportService::DescribeBusiestClients() {
+  if (runtime_.Now() < next_ranking_time_) return busiest_clients_;
+  next_ranking_time_ = runtime_.Now() + TrafficCounter::kPeriod;
+  std::vector<std::string> descriptions;
+  for (const BusyClient& entry : transport_.ListBusiestClients(kLoggedClientCount))
+    descriptions.push_back(DescribeBusyClient(entry));
+  return busiest_clients_ = fmt::to_string(fmt::join(descriptions, ", "));
 }
 
 }  // namespace rpstore

@@ -22,9 +22,14 @@ class ScanReportService {
 
   void HandleReport(const Incoming& incoming);
 
+  const std::string& DescribeBusiestClients();
+
   Runtime& runtime_;
+  const Transport& transport_;
   std::vector<SizeClass> size_classes_;  // Ascending; the last is unbounded.
   TimePoint next_log_time_;
+  std::string busiest_clients_;
+  TimePoint next_ranking_time_;
 };
 
 }  // namespace rpstore
