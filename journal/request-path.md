@@ -94,7 +94,14 @@ The client's gains above, from a busy Xeon machine, do not show here.
 
 **The unbatched closed loop is slower in all three pairs, and the cause is not known.** The three servers were only 2.3 to 2.4 cores busy, against 2.7 to 2.8, so writers wait for something other than CPU time, or one node
 has more than its share. The loss was already in 2eccf2d8, and removing the closed-loop marks did not end it. On the Xeon machine, single runs showed none: 71,000/s for 0.6.0, and 79,000 with the marks removed.
-The next step is a run on the EPYC machine without the client's read batch handler, with the counts of paced and relayed writes and each node's CPU time.
+
+A later series on another such machine did not confirm it, and cleared the client's read batch handler. It had three alternating runs of 10 s each, at 33112311:
+
+| | 0.6.0 | 33112311 | The same without that handler |
+|---|---|---|---|
+| Thousands of unbatched inserts/s | 88, 93, 93 | 89, 102, 82 | 80, 105, 85 |
+| Server, µs | 28.0, 29.2, 26.8 | 28.3, 26.2, 25.8 | 31.8, 27.0, 25.4 |
+| p99, ms | 183, 163, 150 | 131, 139, 147 | 145, 123, 173 |
 
 ## Not changed
 
