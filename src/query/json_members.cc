@@ -129,7 +129,11 @@ const char* JsonMemberReader::ParseEscape(const char* position) {
   const char16_t units[] = {*first, ParseCodeUnit({position + kCodeUnitBytes, end_}).value_or(0)};
   const char16_t* next_unit = units;
   const utf::code_point code_point = utf::utf_traits<char16_t>::decode(next_unit, std::end(units));
-  if (!utf::is_valid_codepoint(code_point)) return nullptr;
+  if (!utf::is_valid_codepoint(code_point)) {
+    // JSON allows an unpaired surrogate, but UTF-8 cannot encode it, so it keeps its escape.
+    unescaped_.append(position, kCodeUnitBytes);
+    return position + kCodeUnitBytes;
+  }
   Utf8::encode(code_point, std::back_inserter(unescaped_));
   return position + kCodeUnitBytes * (next_unit - units);
 }

@@ -13,6 +13,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const rpstore::Status status = expected.ParseObject(text);
   // Only Boost.JSON limits the exponent of a number.
   if (status.message().find("exponent") != std::string::npos) return 0;
+  // Only Boost.JSON refuses an unpaired surrogate, for which it has several messages.
+  const bool may_have_surrogate =
+      text.find("\\ud") != std::string_view::npos || text.find("\\uD") != std::string_view::npos;
+  if (!status.ok() && may_have_surrogate) return 0;
   RP_CHECK(is_object == status.ok());
   if (!is_object) return 0;
   RP_CHECK(reader.members().size() == expected.GetMemberCount());

@@ -77,6 +77,15 @@ TEST(RecordQueryTest, ReadsEscapesAndTheLastDuplicate) {
   EXPECT_FALSE(MatchesCondition("a=x", R"({"a":"x","a":"y"})"));
 }
 
+TEST(RecordQueryTest, UnpairedSurrogateKeepsItsEscapeAndTheOtherMembers) {
+  for (const std::string text : {R"(\ud83d)", R"(\ude00\ud83d)", R"(\uD83D x)"}) {
+    const std::string value = R"({"event":"lost","note":")" + text + R"(\u0041"})";
+    EXPECT_TRUE(MatchesCondition("event=lost", value)) << value;
+    EXPECT_TRUE(MatchesCondition(("note=" + text + "A").c_str(), value)) << value;
+  }
+  EXPECT_FALSE(MatchesCondition("event=lost", R"({"event":"lost","note":"\ud83d\u00"})"));
+}
+
 TEST(RecordQueryTest, BuiltInColumnsShowTheKeyAndTheValue) {
   EXPECT_TRUE(MatchesCondition("route=R17", ""));
   EXPECT_TRUE(MatchesCondition("id=P1", R"({"id":"P2"})"));

@@ -140,7 +140,9 @@ TEST(RunEvaluationTest, ReaderAgreesWithAnotherJsonParser) {
       expected = nlohmann::json::parse(text);
     } catch (const nlohmann::json::out_of_range&) {
       continue;  // A valid number that exceeds a double.
-    } catch (const nlohmann::json::parse_error&) {
+    } catch (const nlohmann::json::parse_error& error) {
+      // That parser refuses unpaired surrogates, which RFC 8259 allows.
+      if (std::string_view(error.what()).find("surrogate") != std::string_view::npos) continue;
       expected = nullptr;
     }
     ASSERT_EQ(reader.ReadObject(text), expected.is_object()) << text;
