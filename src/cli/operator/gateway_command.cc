@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/logger.h"
 #include "base/units.h"
+#include "cli/allocator.h"
 #include "cli/connection_flags.h"
 #include "cli/operator/service_options.h"
 #include "http/gateway_monitor.h"
@@ -80,13 +81,12 @@ Result<std::shared_ptr<const TlsContext>> LoadTls(const GatewayFlags& flags) {
                    directory);
 }
 
-Result<std::unique_ptr<HttpServer>> StartGateway(const GatewayFlags& flags) {
+Result<std::unique_ptr<HttpServer>> StartGateway(const GatewayFlags& flags,
+                                                 std::uint64_t memory_limit_bytes) {
   const std::string& tls_directory = flags.connection.tls_directory;
   const Status status =
       ValidateListenAddress("--http", flags.http_address, flags.insecure || !tls_directory.empty());
   if (!status.ok()) return MakeError(status);
-  const Result<std::uint64_t> limit_bytes = ResolveMemoryLimit(flags.memory_limit.bytes);
-  if (!limit_bytes) return MakeError(limit_bytes.error());
   const auto public_urls = ParsePublicUrls(flags.public_urls);
   if (!public_urls) return MakeError(public_urls.error());
   const auto tls = LoadTls(flags);
@@ -99,8 +99,16 @@ Result<std::unique_ptr<HttpServer>> StartGateway(const GatewayFlags& flags) {
                                       .compression_core_count = CountUsableCores(),
                                       .revocations = *tls ? (*tls)->revocations() : nullptr},
                            .client = flags.connection.GetClientOptions(),
-                           .body_memory_bytes = *limit_bytes / kMemoryLimitPerBodyByte},
+                           .body_memory_bytes = memory_limit_bytes / kMemoryLimitPerBodyByte},
                           std::make_shared<GatewayMonitor>(std::move(*probe_client), *tls));
+}
+
+// Returns once one of the blocked `signals` has arrived.
+void LimitMemoryRetention(std::uint64_t memory_limit_bytes, const sigset_t& signals) {
+  constexpr timespec kPeriod{.tv_nsec = 100'000'000};
+  MemoryRetentionPolicy policy(memory_limit_bytes);
+  while (sigtimedwait(&signals, nullptr, &kPeriod) < 0)
+    policy.ReportActivity(std::chrono::steady_clock::now(), /*has_requests=*/true);
 }
 
 Status RunGateway(const GatewayFlags& flags) {
@@ -109,12 +117,13 @@ Status RunGateway(const GatewayFlags& flags) {
   for (const int signal : {SIGINT, SIGTERM}) sigaddset(&signals, signal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // Before any thread starts.
   ConfigureServiceProcess();
-  const auto server = StartGateway(flags);
+  const Result<std::uint64_t> limit_bytes = ResolveMemoryLimit(flags.memory_limit.bytes);
+  if (!limit_bytes) return limit_bytes.error();
+  const auto server = StartGateway(flags, *limit_bytes);
   if (!server) return server.error();
   spdlog::info("listening on {}://{}/", flags.connection.tls_directory.empty() ? "http" : "https",
                flags.http_address);
-  int signal = 0;
-  sigwait(&signals, &signal);
+  LimitMemoryRetention(*limit_bytes, signals);
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
   spdlog::info("shutting down: finishing the running requests; a second signal stops at once");
   (*server)->Drain(kDrainTimeout);
