@@ -170,8 +170,8 @@ class GzipBody final : public SegmentedBody {
   std::atomic<std::size_t> pending_count_ = 0;
 };
 
-// Returns 0 if `name` is absent from `accept_encoding`, or if its weight is malformed.
-double FindWeight(std::string_view accept_encoding, std::string_view name) {
+// Returns nullopt if `name` is absent from `accept_encoding`, and 0 if its weight is malformed.
+std::optional<double> FindWeight(std::string_view accept_encoding, std::string_view name) {
   // Given a whole list, ext_list gives an element without parameters those of its predecessor.
   for (const absl::string_view text :
        absl::StrSplit(absl::string_view(accept_encoding.data(), accept_encoding.size()), ',')) {
@@ -187,7 +187,7 @@ double FindWeight(std::string_view accept_encoding, std::string_view name) {
     }
     return weight;
   }
-  return 0;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -196,17 +196,20 @@ std::string_view GetContentCodingName(ContentCoding coding) {
   return coding == ContentCoding::kZstd ? "zstd" : "gzip";
 }
 
-std::optional<ContentCoding> SelectContentCoding(std::string_view accept_encoding) {
+std::optional<ContentCoding> SelectContentCoding(std::string_view accept_encoding,
+                                                 bool avoids_gzip) {
+  const std::optional<double> identity_weight = FindWeight(accept_encoding, "identity");
   std::optional<ContentCoding> selected;
   double max_weight = 0;
   for (const ContentCoding coding : {ContentCoding::kZstd, ContentCoding::kGzip}) {
-    const double weight = FindWeight(accept_encoding, GetContentCodingName(coding));
+    if (coding == ContentCoding::kGzip && avoids_gzip && identity_weight != 0) continue;
+    const double weight = FindWeight(accept_encoding, GetContentCodingName(coding)).value_or(0);
     if (weight > max_weight) {
       selected = coding;
       max_weight = weight;
     }
   }
-  return FindWeight(accept_encoding, "identity") > max_weight ? std::nullopt : selected;
+  return identity_weight.value_or(0) > max_weight ? std::nullopt : selected;
 }
 
 std::unique_ptr<CompressedBody> CompressedBody::Create(ContentCoding coding,

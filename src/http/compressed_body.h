@@ -17,8 +17,10 @@ enum class ContentCoding : std::uint8_t { kZstd, kGzip };
 // Returns the name for the Content-Encoding header.
 std::string_view GetContentCodingName(ContentCoding coding);
 // Returns the coding with the highest weight in an Accept-Encoding header, or nullopt for
-// identity. Among equal weights zstd comes first, and identity last.
-std::optional<ContentCoding> SelectContentCoding(std::string_view accept_encoding);
+// identity. Among equal weights zstd comes first, and identity last. With `avoids_gzip`, gzip
+// counts only if the header refuses identity.
+std::optional<ContentCoding> SelectContentCoding(std::string_view accept_encoding,
+                                                 bool avoids_gzip);
 
 // A response body that is compressed chunk by chunk, as its reader takes it. Each chunk is a short
 // task of a thread pool, so a large body neither stalls the server's thread nor the other bodies.

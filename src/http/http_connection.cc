@@ -38,6 +38,8 @@ constexpr std::chrono::milliseconds kMaxWriteWait{2500};
 constexpr std::chrono::milliseconds kMaxClosedWriteWait{250};
 // A smaller body fits into one packet.
 constexpr std::size_t kMinCompressedBodyBytes = 1400;
+// A caller this close is in the same data centre, whose links are faster than gzip.
+constexpr std::chrono::milliseconds kMaxNearbyRoundTripTime{2};
 
 bool IsReadMethod(const http::request_header<>& header) {
   return header.method() == http::verb::get || header.method() == http::verb::head;
@@ -117,6 +119,10 @@ class HttpConnection final : public IdleConnection,
   HttpConnection(ConnectionContext& context, Stream stream)
       : context_(context), stream_(std::move(stream)) {
     ++context_.connection_count;
+    // Later estimates include the caller's delayed acknowledgments.
+    avoids_gzip_ = context_.avoids_gzip_nearby &&
+                   GetRoundTripTime(beast::get_lowest_layer(stream_).socket().native_handle()) <
+                       kMaxNearbyRoundTripTime;
   }
   ~HttpConnection() override {
     if (!is_closed_) --context_.connection_count;
@@ -411,7 +417,8 @@ class HttpConnection final : public IdleConnection,
         response_.version() < 11 || parser_->get().method() == http::verb::head) {
       return std::nullopt;
     }
-    const auto coding = SelectContentCoding(parser_->get()[http::field::accept_encoding]);
+    const auto coding = SelectContentCoding(parser_->get()[http::field::accept_encoding],
+                                            avoids_gzip_ && body_bytes > kMaxInlineBytes);
     const std::size_t size_bytes = body_bytes + CompressedBody::EstimateOverheadBytes(body_bytes);
     return coding && memory_->TryGrowTo(size_bytes) ? coding : std::nullopt;
   }
@@ -501,6 +508,7 @@ class HttpConnection final : public IdleConnection,
   std::size_t* abandoned_count_ = nullptr;  // The one that includes this connection.
   std::stop_source stop_source_;
   Caller caller_;
+  bool avoids_gzip_ = false;
   std::chrono::sys_seconds caller_expiry_time_;  // With TLS.
   beast::flat_buffer buffer_{std::size_t{2} * kMaxHeaderBytes};
   // These belong to the current request.

@@ -42,7 +42,8 @@ struct ConnectionContext {
   std::optional<boost::asio::thread_pool> small_body_thread;
   std::optional<boost::asio::thread_pool> large_body_threads;
   std::size_t compression_thread_count = 1;  // Of the latter.
-  bool is_draining = false;                  // Each connection closes after its current response.
+  bool avoids_gzip_nearby = false;
+  bool is_draining = false;  // Each connection closes after its current response.
 };
 
 // Serves the requests of `socket` in turn, until it is closed.

@@ -41,6 +41,7 @@ class TcpHttpServer : public HttpServer {
     if (!address) return address.error();
     context_.compression_thread_count =
         std::clamp<std::size_t>(options.compression_core_count, 1, kMaxCompressionThreads);
+    context_.avoids_gzip_nearby = options.avoids_gzip_nearby;
     const std::string& name = options.server_name.empty() ? address->host : options.server_name;
     context_.origin_policy = {options.tls_directory.empty() ? name : "", options.public_urls};
     if (!options.tls_directory.empty()) {

@@ -18,6 +18,8 @@ struct HttpServerOptions {
   std::size_t memory_budget_bytes = std::size_t{512} << 20;  // For request and response bodies.
   std::size_t compression_core_count = 1;             // The cores that large responses may occupy.
   std::shared_ptr<const RevocationList> revocations;  // May be null.
+  // Whether a nearby caller gets a large response plain instead of in gzip, unless it insists.
+  bool avoids_gzip_nearby = false;
 };
 
 // An HTTP/1.1 server with its own thread, so that it never delays a node's event loop. It bounds

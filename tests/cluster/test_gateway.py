@@ -17,6 +17,7 @@ import pytest
 from gateway import run_gateway
 from harness import issue_certificates, run_rpstore, wait_until
 from record_files import import_records
+from test_resource_limits import measure_peak_resident_bytes
 
 PACKAGING_DIRECTORY = Path(__file__).resolve().parents[2] / "packaging"
 PUBLIC_URLS = "https://Scans.example:443/depot/scans/,http://board.example:9000"
@@ -201,6 +202,23 @@ def test_coding_follows_accept_encoding(gateway, accept_encoding, expected_codin
     assert (response.status, response.getheader("Content-Encoding")) == (200, expected_coding)
 
 
+def test_node_gzips_a_large_result_for_a_nearby_caller_only_if_it_insists(start_cluster):
+    cluster = start_cluster(http=True)
+    import_records(cluster, [{"key": "nearby/1", "value": "x" * 500_000}])
+
+    def get_coding(accept_encoding, target="/v1/records?prefix=nearby/"):
+        response = send_request(cluster.nodes[0], target,
+                                headers={"Accept-Encoding": accept_encoding})
+        assert response.status == 200
+        return response.getheader("Content-Encoding")
+
+    # A preemption can lengthen a single handshake.
+    assert None in [get_coding("gzip, deflate") for _ in range(3)]
+    assert get_coding("gzip, identity;q=0") == "gzip"
+    assert get_coding("gzip, zstd") == "zstd"
+    assert get_coding("gzip", "/") == "gzip"
+
+
 def test_compressed_bodies_equal_the_plain_ones(shared_cluster, gateway):
     generator = random.Random(1)
     import_records(shared_cluster, [
@@ -253,3 +271,23 @@ def test_abandoned_compressed_download_releases_its_memory(shared_cluster, tmp_p
             connection.close()
         gateway.process.send_signal(signal.SIGTERM)
         gateway.process.wait_for_success(5)
+
+
+def test_gateway_keeps_its_memory_limit_over_different_large_queries(start_cluster, tmp_path):
+    cluster = start_cluster()
+    generator = random.Random(3)
+    import_records(cluster, [
+        {"key": f"large/{index}", "value": json.dumps({"text": generator.randbytes(400_000).hex()})}
+        for index in range(100)])
+    import_records(cluster, [
+        {"key": f"sparse/{index}",
+         "value": json.dumps({f"m{generator.randrange(10**6)}": 1 for _ in range(20)})}
+        for index in range(100_000)])
+    with run_gateway(tmp_path, cluster.seeds, "--memory-limit", "256MiB") as gateway:
+        with ThreadPoolExecutor(4) as pool:
+            for query, expected_status in [("prefix=large/&group_by=text", 400),
+                                           ("prefix=sparse/", 200),
+                                           ("prefix=sparse/&columns=all", 400)] * 2:
+                responses = pool.map(send_request, [gateway] * 4, [f"/v1/records?{query}"] * 4)
+                assert [response.status for response in responses] == [expected_status] * 4
+        assert measure_peak_resident_bytes(gateway) < 256 << 20

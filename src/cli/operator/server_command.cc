@@ -213,7 +213,9 @@ class ServerProcess {
                     .tls_directory = flags.tls_directory,
                     // The other half is for the event loops.
                     .compression_core_count = CountUsableCores() / 2,
-                    .revocations = contexts.front()->runtime.network().GetRevocationList()},
+                    .revocations = contexts.front()->runtime.network().GetRevocationList(),
+                    // The round trip to a proxy says nothing about the links of its callers.
+                    .avoids_gzip_nearby = flags.public_urls.empty()},
          .client = {.seeds = {node_address}},
          .body_memory_bytes = flags.memory_limit.bytes / kMemoryLimitPerHttpBodyByte},
         std::make_shared<NodeMonitor>(contexts));

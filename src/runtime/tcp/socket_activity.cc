@@ -40,6 +40,10 @@ SocketActivity GetSocketActivity(int descriptor) {
           std::chrono::milliseconds(info.tcpi_last_data_sent), info.tcpi_state != TCP_ESTABLISHED};
 }
 
+Duration GetRoundTripTime(int descriptor) {
+  return std::chrono::microseconds(ReadTcpInfo(descriptor).tcpi_rtt);
+}
+
 void DelayAcknowledgments(int descriptor) {
   const int is_quick = 0;
   setsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof(is_quick));

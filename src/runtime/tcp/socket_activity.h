@@ -14,6 +14,9 @@ struct SocketActivity {
 
 SocketActivity GetSocketActivity(int descriptor);
 
+// Returns the kernel's estimate. For a socket that has sent no data, it is that of the handshake.
+Duration GetRoundTripTime(int descriptor);
+
 // These two return false for an invalid `descriptor`. See Connection::IsSendingBacklog.
 bool HasMovingBacklog(int descriptor);
 // Returns whether a retransmission or a window probe awaits its acknowledgment.
