@@ -202,6 +202,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k9-second-init-on-wiped-seeds](bug-k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (partly fixed).
 - [large-batch-delays-others](bug-large-batch-delays-others.md): A large HTTP batch for an unavailable range delays other large requests (open).
 - [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
+- [lost-interval-hides-erasure](bug-lost-interval-hides-erasure.md): A backup chain misses an erasure that follows a repair.
 - [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
 - [missed-retirement-stops-recovered-group](bug-missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
 - [observer-repeats-repaired-rollback](bug-observer-repeats-repaired-rollback.md): `node confirm-disks` refuses a replica that has caught up after a rollback (open).

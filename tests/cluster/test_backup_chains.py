@@ -4,6 +4,7 @@ import re
 import signal
 
 from harness import get_binary_path, run_rpstore, wait_until
+from known_bugs import known_bug
 from previous_release import get_previous_binary_path, restart_with_binary, use_binary
 from record_files import import_records, make_records, scan_records
 
@@ -152,13 +153,14 @@ def test_killed_backups_nodes_and_restores_leave_a_whole_chain(start_cluster, tm
     assert int(counts[1]) + int(counts[2]) == len(state) and scan_records(other) == state
 
 
-def test_chain_keeps_the_records_that_a_repair_lost(start_cluster, tmp_path):
+def lose_backed_up_records(start_cluster, target):
+    """Returns a repaired cluster, and the records that it had at its backup."""
     cluster = start_cluster(7, server_options=["--no-membership-lease"],
                             init_options=["--bucket-capacity", "64KiB", "--placement", "scatter"])
     records = make_route_records("a")
     import_records(cluster, records)
     cluster.wait_until_healthy()
-    cluster.run_command("backup", tmp_path / "chain", "--incremental")
+    cluster.run_command("backup", target, "--incremental")
     lost_nodes = cluster.find_replicas(records[-1]["key"])
     for node in lost_nodes:
         node.kill()
@@ -170,6 +172,21 @@ def test_chain_keeps_the_records_that_a_repair_lost(start_cluster, tmp_path):
                                                check=False).returncode, "the repair has succeeded")
     cluster.wait_until_healthy()
     assert records[-1] not in scan_records(cluster)
+    return cluster, records
+
+
+def test_erasure_after_a_repair_reaches_the_chain(start_cluster, tmp_path):
+    cluster, records = lose_backed_up_records(start_cluster, tmp_path / "chain")
+    cluster.run_command("restore", tmp_path / "chain")
+    cluster.run_command("erase", records[-1]["key"])
+    cluster.run_command("backup", tmp_path / "chain", "--incremental")
+    cluster.run_command("restore", tmp_path / "chain")
+    with known_bug("lost-interval-hides-erasure"):
+        assert scan_records(cluster) == records[:-1]
+
+
+def test_chain_keeps_the_records_that_a_repair_lost(start_cluster, tmp_path):
+    cluster, records = lose_backed_up_records(start_cluster, tmp_path / "chain")
     result = cluster.run_command("backup", tmp_path / "chain", "--incremental")
     assert "keeps their older records" in result.stderr
     cluster.run_command("restore", tmp_path / "chain")
