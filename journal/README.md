@@ -182,379 +182,379 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 
 ### Open, wholly or in part
 
-- [aborted-handoff-stays-open](bug-aborted-handoff-stays-open.md): An aborted handoff to a group that never started hid ownerless keys from two checks (partly fixed).
-- [b5-round-exceeds-read-budget](bug-b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes` (partly fixed).
-- [b6-retries-end-before-timeout](bug-b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
-- [blocked-port-keeps-leader](bug-blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them (partly fixed).
-- [concurrent-streams-fail-on-slow-link](bug-concurrent-streams-fail-on-slow-link.md): Many streams of one client time out together on a slow link (open).
-- [existing-buckets-exceed-memory](bug-existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
-- [expired-write-lands-after-pause](bug-expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
-- [failing-leader-blocks-group](bug-failing-leader-blocks-group.md): A leader that could not write its segment files blocked its group (partly fixed).
-- [former-member-deletes-intact-copy](bug-former-member-deletes-intact-copy.md): A returning former member deleted the only intact copy of a block (partly fixed).
-- [k1-dead-nodes-revive-group](bug-k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
-- [k17-silent-zone-fails-inserts](bug-k17-silent-zone-fails-inserts.md): A few inserts spent their timeout when a zone went silent under a fast-moving tail.
-- [k2-dead-nodes-keep-acknowledging](bug-k2-dead-nodes-keep-acknowledging.md): Two nodes that were only cut off keep acknowledging writes after a forced recovery (partly fixed).
-- [k20-saturated-client-returns-late](bug-k20-saturated-client-returns-late.md): Calls return over 100 ms after their timeout if the I/O thread or asyncio loop is saturated.
-- [k26-silent-node-postpones-recovery](bug-k26-silent-node-postpones-recovery.md): Any silent node postpones every forced recovery (open).
-- [k30-interrupted-snapshot](bug-k30-interrupted-snapshot.md): A cleanly stopped node of 0.4.0 did not start after an upgrade if it was receiving a replica (partly fixed).
-- [k6-clock-errors-expire-records](bug-k6-clock-errors-expire-records.md): One wrong clock at `config set retention` lifted the rate limit of the cutoff (partly fixed).
-- [k7-restored-witness](bug-k7-restored-witness.md): A node whose disk and witness are rolled back together counts as verified (partly fixed).
-- [k9-second-init-on-wiped-seeds](bug-k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (partly fixed).
-- [large-batch-delays-others](bug-large-batch-delays-others.md): A large HTTP batch for an unavailable range delays other large requests (open).
-- [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
-- [lost-interval-hides-erasure](bug-lost-interval-hides-erasure.md): A backup chain misses an erasure that follows a repair.
-- [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
-- [missed-retirement-stops-recovered-group](bug-missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
-- [observer-repeats-repaired-rollback](bug-observer-repeats-repaired-rollback.md): `node confirm-disks` refuses a replica that has caught up after a rollback (open).
-- [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
-- [python-call-ignores-sigint](bug-python-call-ignores-sigint.md): Ctrl-C does not end a blocked Python call before its timeout (open).
-- [read-overload-sustains-itself](bug-read-overload-sustains-itself.md): An open-loop read overload outlasts the handoffs that relieve it.
-- [recovered-group-keeps-old-cutoff](bug-recovered-group-keeps-old-cutoff.md): A recovered group briefly refuses old keys although retention is none (open).
-- [recovery-misses-unknown-node](bug-recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
-- [released-address-binds-foreign-cluster](bug-released-address-binds-foreign-cluster.md): One foreign seed wins if another seed has the address of its stopped node (partly fixed).
-- [removed-nodes-block-reboot](bug-removed-nodes-block-reboot.md): Two earlier removals kept all ranges withheld after a survivor's reboot (open).
-- [replay-exceeds-memory-limit](bug-replay-exceeds-memory-limit.md): The first start with a lower memory limit loads the whole log of the previous run (open).
-- [restart-drops-unwritten-copy](bug-restart-drops-unwritten-copy.md): A restart loses a retained copy that the disk has refused (partly fixed).
-- [retention-unconfirmed-in-outage](bug-retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
-- [shrink-fails-idle-clients](bug-shrink-fails-idle-clients.md): After a large shrink, an idle client's first read can spend its timeout on powered-off machines (open).
-- [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).
-- [slow-voter-blocks-reboot](bug-slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election (partly fixed).
-- [snapshot-waits-for-paused-source](bug-snapshot-waits-for-paused-source.md): A group was unavailable for 8 s if its leader hung while it sent a snapshot (partly fixed).
-- [suspended-expiry-blocks-shrink](bug-suspended-expiry-blocks-shrink.md): A drain of many nodes does not finish while groups have suspended their expiry (open).
-- [two-damaged-blocks-never-heal](bug-two-damaged-blocks-never-heal.md): Damage on two replicas stays if the intact third one needs a snapshot (partly fixed).
-- [unrepairable-block-stops-writes](bug-unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again (partly fixed).
+- [aborted-handoff-stays-open](bugs/aborted-handoff-stays-open.md): An aborted handoff to a group that never started hid ownerless keys from two checks (partly fixed).
+- [b5-round-exceeds-read-budget](bugs/b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes` (partly fixed).
+- [b6-retries-end-before-timeout](bugs/b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
+- [blocked-port-keeps-leader](bugs/blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them (partly fixed).
+- [concurrent-streams-fail-on-slow-link](bugs/concurrent-streams-fail-on-slow-link.md): Many streams of one client time out together on a slow link (open).
+- [existing-buckets-exceed-memory](bugs/existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
+- [expired-write-lands-after-pause](bugs/expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
+- [failing-leader-blocks-group](bugs/failing-leader-blocks-group.md): A leader that could not write its segment files blocked its group (partly fixed).
+- [former-member-deletes-intact-copy](bugs/former-member-deletes-intact-copy.md): A returning former member deleted the only intact copy of a block (partly fixed).
+- [k1-dead-nodes-revive-group](bugs/k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
+- [k17-silent-zone-fails-inserts](bugs/k17-silent-zone-fails-inserts.md): A few inserts spent their timeout when a zone went silent under a fast-moving tail.
+- [k2-dead-nodes-keep-acknowledging](bugs/k2-dead-nodes-keep-acknowledging.md): Two nodes that were only cut off keep acknowledging writes after a forced recovery (partly fixed).
+- [k20-saturated-client-returns-late](bugs/k20-saturated-client-returns-late.md): Calls return over 100 ms after their timeout if the I/O thread or asyncio loop is saturated.
+- [k26-silent-node-postpones-recovery](bugs/k26-silent-node-postpones-recovery.md): Any silent node postpones every forced recovery (open).
+- [k30-interrupted-snapshot](bugs/k30-interrupted-snapshot.md): A cleanly stopped node of 0.4.0 did not start after an upgrade if it was receiving a replica (partly fixed).
+- [k6-clock-errors-expire-records](bugs/k6-clock-errors-expire-records.md): One wrong clock at `config set retention` lifted the rate limit of the cutoff (partly fixed).
+- [k7-restored-witness](bugs/k7-restored-witness.md): A node whose disk and witness are rolled back together counts as verified (partly fixed).
+- [k9-second-init-on-wiped-seeds](bugs/k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (partly fixed).
+- [large-batch-delays-others](bugs/large-batch-delays-others.md): A large HTTP batch for an unavailable range delays other large requests (open).
+- [lost-founder-leaves-stuck-group](bugs/lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
+- [lost-interval-hides-erasure](bugs/lost-interval-hides-erasure.md): A backup chain misses an erasure that follows a repair.
+- [lost-range-blocks-healthy-writes](bugs/lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
+- [missed-retirement-stops-recovered-group](bugs/missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
+- [observer-repeats-repaired-rollback](bugs/observer-repeats-repaired-rollback.md): `node confirm-disks` refuses a replica that has caught up after a rollback (open).
+- [plain-dead-needs-flag-after-restart](bugs/plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
+- [python-call-ignores-sigint](bugs/python-call-ignores-sigint.md): Ctrl-C does not end a blocked Python call before its timeout (open).
+- [read-overload-sustains-itself](bugs/read-overload-sustains-itself.md): An open-loop read overload outlasts the handoffs that relieve it.
+- [recovered-group-keeps-old-cutoff](bugs/recovered-group-keeps-old-cutoff.md): A recovered group briefly refuses old keys although retention is none (open).
+- [recovery-misses-unknown-node](bugs/recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
+- [released-address-binds-foreign-cluster](bugs/released-address-binds-foreign-cluster.md): One foreign seed wins if another seed has the address of its stopped node (partly fixed).
+- [removed-nodes-block-reboot](bugs/removed-nodes-block-reboot.md): Two earlier removals kept all ranges withheld after a survivor's reboot (open).
+- [replay-exceeds-memory-limit](bugs/replay-exceeds-memory-limit.md): The first start with a lower memory limit loads the whole log of the previous run (open).
+- [restart-drops-unwritten-copy](bugs/restart-drops-unwritten-copy.md): A restart loses a retained copy that the disk has refused (partly fixed).
+- [retention-unconfirmed-in-outage](bugs/retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
+- [shrink-fails-idle-clients](bugs/shrink-fails-idle-clients.md): After a large shrink, an idle client's first read can spend its timeout on powered-off machines (open).
+- [slow-link-streams-fail](bugs/slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).
+- [slow-voter-blocks-reboot](bugs/slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election (partly fixed).
+- [snapshot-waits-for-paused-source](bugs/snapshot-waits-for-paused-source.md): A group was unavailable for 8 s if its leader hung while it sent a snapshot (partly fixed).
+- [suspended-expiry-blocks-shrink](bugs/suspended-expiry-blocks-shrink.md): A drain of many nodes does not finish while groups have suspended their expiry (open).
+- [two-damaged-blocks-never-heal](bugs/two-damaged-blocks-never-heal.md): Damage on two replicas stays if the intact third one needs a snapshot (partly fixed).
+- [unrepairable-block-stops-writes](bugs/unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again (partly fixed).
 
 ### Closed
 
-- [abandoned-reads-refuse-others](bug-abandoned-reads-refuse-others.md): 4,096 abandoned scans refused every HTTP request.
-- [abandoned-scans-block-healthz](bug-abandoned-scans-block-healthz.md): Requests of disconnected clients keep their connection slots.
-- [abandoned-writes-block-healthz](bug-abandoned-writes-block-healthz.md): Writes whose callers had disconnected kept their HTTP connection slots.
-- [adopted-learner-shares-process](bug-adopted-learner-shares-process.md): A sole survivor promoted a learner in its own process, which then acknowledged writes alone.
-- [announced-frames-close-others](bug-announced-frames-close-others.md): Four bytes from one client closed the connections of others.
-- [async-cancel-descriptors](bug-async-cancel-descriptors.md): Each cancelled asyncio call keeps a file descriptor until its timeout.
-- [async-locate](bug-async-locate.md): `AsyncClient.locate` overruns its timeout, and makes `close` skip pending writes.
-- [b11-reboot-needs-flag](bug-b11-reboot-needs-flag.md): Two pages disagreed on the command after a reboot with one member lost.
-- [backup-counts-other-files](bug-backup-counts-other-files.md): A backup that was copied with macOS could not be restored.
-- [backup-resumes-other-cluster](bug-backup-resumes-other-cluster.md): `backup` continued the incomplete backup of another cluster.
-- [backup-url-is-local-path](bug-backup-url-is-local-path.md): A backup to a URL went to a local directory (fixed).
-- [bad-disk-condemns-peers](bug-bad-disk-condemns-peers.md): One disk that returned wrong bytes made both intact replicas count as damaged.
-- [bare-year-bound](bug-bare-year-bound.md): `erase-range --until 2026` meant 20:26 today.
-- [base64-plus-wrong-key](bug-base64-plus-wrong-key.md): A `+` in a base64 URL parameter named another key.
-- [blocked-log-stops-cluster](bug-blocked-log-stops-cluster.md): A stalled reader of standard error froze the nodes.
-- [boot-clock-stops-service](bug-boot-clock-stops-service.md): A TLS node that boots before its clock is set is never restarted.
-- [broadcast-client-keeps-only-seeds](bug-broadcast-client-keeps-only-seeds.md): With `addressing broadcast`, a client fails once its seeds are down.
-- [broadcast-import-no-retry](bug-broadcast-import-no-retry.md): With `addressing broadcast`, import did not retry an unreachable range.
-- [broken-link-withholds-ranges](bug-broken-link-withholds-ranges.md): One broken link kept a recovered group's ranges withheld (fixed).
-- [burst-deposes-leader](bug-burst-deposes-leader.md): A burst of client packets that outlasted the election timeout deposed a working leader.
-- [busy-client-keeps-removed-contacts](bug-busy-client-keeps-removed-contacts.md): After all machines were replaced, an open client had one live contact.
-- [clock-fetch-reads-as-overload](bug-clock-fetch-reads-as-overload.md): A first put that ran out of time blamed an overload (fixed).
-- [closed-loop-keeps-read-budget](bug-closed-loop-keeps-read-budget.md): An `AsyncClient` refused all reads after an event loop closed with an unfinished one.
-- [closed-nominee-stalls-recovery](bug-closed-nominee-stalls-recovery.md): A forced recovery exited with 0 although its closed nominee could not bring the other survivor up to date.
-- [closed-replica-loses-recovery](bug-closed-replica-loses-recovery.md): A forced recovery ignored a replica whose state was closed, and deleted its newer log.
-- [closed-replicas-exchange-leadership](bug-closed-replicas-exchange-leadership.md): Two replicas with closed states handed the leadership back and forth at every tick.
-- [closed-standard-input](bug-closed-standard-input.md): `import -` hung if standard input was closed.
-- [columns-blank-after-whitespace](bug-columns-blank-after-whitespace.md): Columns are empty for a JSON value that starts with whitespace.
-- [columns-id-is-blank](bug-columns-id-is-blank.md): `--columns id,name` exported an empty `id` column.
-- [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes.
-- [config-set-waits-for-silent-node](bug-config-set-waits-for-silent-node.md): With one of three nodes silent, `config set` took 9 to 12 s.
-- [confirmer-ignores-hidden-groups](bug-confirmer-ignores-hidden-groups.md): A recovered group confirmed a stale range while a learner held the newer copy.
-- [corruption-report-ignored](bug-corruption-report-ignored.md): Nodes ignored a client's report of a damaged block.
-- [create-ca-overwrites-certificate](bug-create-ca-overwrites-certificate.md): `cert create-ca` overwrote the `ca.crt` of a TLS directory.
-- [cross-origin-get-executes](bug-cross-origin-get-executes.md): Without TLS, a page of another origin could start a GET.
-- [csv-base64-is-not-decoded](bug-csv-base64-is-not-decoded.md): A CSV column `value_base64` was stored undecoded.
-- [csv-formula-after-semicolon](bug-csv-formula-after-semicolon.md): The CSV formula guard missed a formula after `;` or a line break.
-- [cut-leader-delays-every-write](bug-cut-leader-delays-every-write.md): A leader that one client could not reach delayed each of its sparse writes.
-- [cut-off-relay-hides-new-leader](bug-cut-off-relay-hides-new-leader.md): Some writes of a hot route took seconds after the leader's zone had lost power.
-- [damage-runbook-erases-siblings](bug-damage-runbook-erases-siblings.md): The runbook for damage beyond the parity erased intact records (fixed).
-- [damaged-checkpoint-is-never-deleted](bug-damaged-checkpoint-is-never-deleted.md): A node kept the files of a group that it had left if their checkpoint was damaged.
-- [damaged-membership-not-recovered](bug-damaged-membership-not-recovered.md): A node without `--join` did not recover a damaged `membership` file.
-- [damaged-nominee-deletes-intact-learner](bug-damaged-nominee-deletes-intact-learner.md): A forced recovery replaced a learner's intact copy with the nominee's damaged one.
-- [damaged-snapshot-evicts-intact-replica](bug-damaged-snapshot-evicts-intact-replica.md): One flipped bit was copied to all replicas, and the intact replica was deleted.
-- [damaged-state-file-sets-no-metric](bug-damaged-state-file-sets-no-metric.md): A damaged `membership` or `init_ballot` file raised no alert.
-- [damaged-tombstones-count-again](bug-damaged-tombstones-count-again.md): A damaged `tombstones` file counted as a new corruption at every start.
-- [dead-address-kills-starting-node](bug-dead-address-kills-starting-node.md): `node remove --dead ADDRESS` declared dead the node that started at that address meanwhile.
-- [dead-learner-is-no-substitute](bug-dead-learner-is-no-substitute.md): A forced recovery exited with 0 and recovered nothing if the survivor had stopped during a drain.
-- [deadline-ignored-during-upgrade](bug-deadline-ignored-during-upgrade.md): An HTTP put overwrote a later write despite its `deadline` (fixed).
-- [default-id-merges-rows](bug-default-id-merges-rows.md): An import merged different rows, and counted each as a record (fixed).
-- [delayed-retention-deletes](bug-delayed-retention-deletes.md): A paused node applied an expired `config set retention` over a later one.
-- [deleted-lock-corrupts-wal](bug-deleted-lock-corrupts-wal.md): After `lock` was deleted, a second process overwrote the live log.
-- [denied-batch-holds-credits](bug-denied-batch-holds-credits.md): Forbidden batches held the credits of authorized clients.
-- [disk-alert-after-refusals](bug-disk-alert-after-refusals.md): `RpstoreDiskFillsSoon` stays silent while a slowly filling disk stops all writes.
-- [distant-client-keeps-dropped-connections](bug-distant-client-keeps-dropped-connections.md): A distant TLS client failed after a firewall had forgotten its connections (fixed).
-- [download-differs-from-page](bug-download-differs-from-page.md): The dashboard's download had other rows than the page.
-- [download-escapes-bytes](bug-download-escapes-bytes.md): The dashboard's CSV had `\xNN` where the API's has the byte.
-- [drain-cancel-is-lost](bug-drain-cancel-is-lost.md): `node drain --cancel` exited with 0, but the node stayed draining.
-- [early-year-is-misprinted](bug-early-year-is-misprinted.md): A time before the year 1000 was printed in a form that did not parse.
-- [ed25519-authority-refused](bug-ed25519-authority-refused.md): `cert issue` refused an Ed25519 authority.
-- [election-loop-unsplittable-buckets](bug-election-loop-unsplittable-buckets.md): A new leader decoded every unsplittable bucket in one loop iteration.
-- [empty-seeds-selects-local-cluster](bug-empty-seeds-selects-local-cluster.md): An empty environment variable selected the default (fixed).
-- [erase-by-time-erases-twice](bug-erase-by-time-erases-twice.md): `erase-range` by time erased a record that was inserted after its key's erasure.
-- [erase-by-time-fails-on-slow-link](bug-erase-by-time-fails-on-slow-link.md): `erase-range` by time stopped midway on a slow uplink.
-- [erase-range-dry-run-erases](bug-erase-range-dry-run-erases.md): `erase-range --from= --dry-run` erased the range.
-- [erase-range-loops-at-relay](bug-erase-range-loops-at-relay.md): `EraseRange` spends its timeout if its bucket moves while the client uses a relay.
-- [erase-range-skips-confirmation](bug-erase-range-skips-confirmation.md): `erase-range` did not ask on a terminal if its output was logged.
-- [erase-routes-outside-bounds](bug-erase-routes-outside-bounds.md): `erase-range` failed if a listed route lay outside `--from` and `--to` (fixed).
-- [erased-large-values-keep-disk](bug-erased-large-values-keep-disk.md): Erasing a few large values freed no disk space.
-- [erased-records-keep-expiry-suspended](bug-erased-records-keep-expiry-suspended.md): Expiry stayed suspended after the older records were erased.
-- [erased-value-stays-in-log](bug-erased-value-stays-in-log.md): No command removed an erased value from the write-ahead log.
-- [expired-authority-issues](bug-expired-authority-issues.md): `cert issue` succeeded with an expired authority.
-- [expired-client-keeps-writing](bug-expired-client-keeps-writing.md): An expired certificate kept its rights on open connections.
-- [expired-client-outcome-unknown](bug-expired-client-outcome-unknown.md): The first write after a client's certificate had expired ended as `outcome_unknown`.
-- [expired-retry-never-ends](bug-expired-retry-never-ends.md): One node's crash failed a restore that had expired records.
-- [failed-start-pins-threads](bug-failed-start-pins-threads.md): After a failed start with more threads, a node refused its previous `--threads`.
-- [failing-spare-blocks-rebuilds](bug-failing-spare-blocks-rebuilds.md): One spare node with a failing disk blocked every rebuild.
-- [failover-stalls-write-twice](bug-failover-stalls-write-twice.md): A write with an outdated image waited twice for one silent leader.
-- [finished-batches-block-writes](bug-finished-batches-block-writes.md): Completed batches of other clients made an idle group refuse writes.
-- [forgotten-connections-fail-requests](bug-forgotten-connections-fail-requests.md): The first request failed after a firewall had forgotten a client's connections.
-- [forked-child-hangs-at-exit](bug-forked-child-hangs-at-exit.md): A forked C++ child hung in the destructor of an inherited client.
-- [former-nominee-hides-lost-range](bug-former-nominee-hides-lost-range.md): A second forced recovery did not list a group whose resumed leader had been nominated in the first.
-- [formula-escape-in-header](bug-formula-escape-in-header.md): Import kept the `'` that an export puts before a column name.
-- [frozen-delta-blocks-writes](bug-frozen-delta-blocks-writes.md): A handoff to a slow target refused writes for many seconds.
-- [full-btrfs-no-restart](bug-full-btrfs-no-restart.md): A node could not restart on a full copy-on-write file system.
-- [full-log-aborts](bug-full-log-aborts.md): Commands aborted, or exited 0 with no output, on a full disk.
-- [half-closed-writer-evicted](bug-half-closed-writer-evicted.md): At the connection limit, a half-closed writer lost its response.
-- [half-joined-node-blocks-recovery](bug-half-joined-node-blocks-recovery.md): A node that refused to join kept recovered ranges withheld.
-- [handoff-exceeds-frame](bug-handoff-exceeds-frame.md): A range of many buckets with long keys could not be handed off.
-- [handoff-with-dead-node](bug-handoff-with-dead-node.md): A group handed its range to nodes that it knew to be dead.
-- [header-line-break](bug-header-line-break.md): A CSV header with a line break in a cell was refused.
-- [healthy-while-disks-full](bug-healthy-while-disks-full.md): `status` and the dashboard showed no problem while full disks refused writes.
-- [hot-route-recovers-late](bug-hot-route-recovers-late.md): A hot route's inserts still took over 250 ms in the fourth second after a failure.
-- [http-batch-timeout-multiplied](bug-http-batch-timeout-multiplied.md): An HTTP batch went on after a slice had timed out, and could reorder a key.
-- [http-continued-read-as-false](bug-http-continued-read-as-false.md): `continued=True` was read as false.
-- [http-ignores-conditions](bug-http-ignores-conditions.md): `PUT` with `If-None-Match: *` overwrote a record.
-- [http-trims-record-id](bug-http-trims-record-id.md): HTTP trimmed `id` and `id_base64`, and so used another record.
-- [http-wrong-path-reads-as-absent](bug-http-wrong-path-reads-as-absent.md): A wrong base path answered `not_found`, like an absent key.
-- [hung-disk-never-replaced](bug-hung-disk-never-replaced.md): A replica whose disk hung was never replaced.
-- [hung-syncs-look-healthy](bug-hung-syncs-look-healthy.md): With two hung disks, `status`, the alerts and `safe-to-stop` reported health.
-- [idle-host-slows-disk-timeouts](bug-idle-host-slows-disk-timeouts.md): In an idle cluster, a member with a failing disk was replaced six times too late (fixed).
-- [import-encodings](bug-import-encodings.md): Import dropped a last letter, and stopped at a repeated byte order mark or an undecodable line.
-- [inbound-loss-delays-resignation](bug-inbound-loss-delays-resignation.md): A leader that received no packets kept its followers for 2.5 s.
-- [initial-retention-acknowledges-expired](bug-initial-retention-acknowledges-expired.md): After `init --retention`, an expired key was acknowledged and then vanished (fixed).
-- [insert-batch-memory](bug-insert-batch-memory.md): Inserts of existing keys took unbounded memory on all three replicas.
-- [intact-replica-installs-damaged-snapshot](bug-intact-replica-installs-damaged-snapshot.md): A returning intact replica overwrote its files with a damaged snapshot.
-- [intermediate-authority-refused](bug-intermediate-authority-refused.md): A dedicated intermediate authority could not be trusted alone (fixed).
-- [interrupted-drain-overrides-cancel](bug-interrupted-drain-overrides-cancel.md): An interrupted `node drain` undid a later `node drain --cancel`.
-- [interrupted-first-starts-block-node](bug-interrupted-first-starts-block-node.md): Two crashes during a node's first starts left a directory that it refused.
-- [interrupted-recovery-lists-no-range](bug-interrupted-recovery-lists-no-range.md): An interrupted forced recovery and its repetition printed no range.
-- [interrupted-repair-lists-no-range](bug-interrupted-repair-lists-no-range.md): An interrupted `repair` lost its list of changes.
-- [interrupted-retention-outranks-logged](bug-interrupted-retention-outranks-logged.md): An interrupted `config set retention` overrode a later period that only the logs had.
-- [interrupted-retention-overrides-later](bug-interrupted-retention-overrides-later.md): An interrupted `config set retention` overrode a later one.
-- [interrupted-verifies-livelock](bug-interrupted-verifies-livelock.md): Interrupted `verify` runs continue on the servers and livelock later ones.
-- [isolated-founder-strands-group](bug-isolated-founder-strands-group.md): A 35 s partition of a joining node left its new group without a quorum for good.
-- [isolated-node-approves-stop-and-dead](bug-isolated-node-approves-stop-and-dead.md): A restarted, cut-off node approved `safe-to-stop` and `remove --dead` for a whole group.
-- [joined-hosts-outlive-dead-nodes](bug-joined-hosts-outlive-dead-nodes.md): Hosts that joined a cut-off pair took its replicas, and served them after the forced recovery (fixed).
-- [k10-foreign-seed](bug-k10-foreign-seed.md): A new client bound itself to a foreign cluster if the correct seeds were late.
-- [k11-cloned-node-splits-group](bug-k11-cloned-node-splits-group.md): Two processes with one node id both voted (fixed).
-- [k12-damaged-last-batch](bug-k12-damaged-last-batch.md): Damage to the last log batch passes for a torn write, but loses no write (not a bug).
-- [k13-compact-hour](bug-k13-compact-hour.md): The error for the time `2027010806` advised an option that files it under 2034.
-- [k13-formula-round-trip](bug-k13-formula-round-trip.md): A CSV export and import changed values that resemble formulas.
-- [k13-stray-quotes](bug-k13-stray-quotes.md): Two stray quotes merged all rows between them.
-- [k15-partial-import-status](bug-k15-partial-import-status.md): Exit status 3 followed a partial import or restore.
-- [k21-partial-partition-fails-writes](bug-k21-partial-partition-fails-writes.md): Writes spent their timeout although one path to the leader worked.
-- [k24-detach-crash-untested](bug-k24-detach-crash-untested.md): The fix of a crash in `pthread_detach` had no test.
-- [k25-paused-stream-memory](bug-k25-paused-stream-memory.md): A paused stream of small records holds ten times its page size.
-- [k27-small-disk-cycles-replicas](bug-k27-small-disk-cycles-replicas.md): A node with a small disk lost and regained replicas in a cycle.
-- [k29-simultaneous-start-recovers-slowly](bug-k29-simultaneous-start-recovers-slowly.md): Writes stay slow for seconds after thousands of idle clients resume at once.
-- [k29-weakened-tests](bug-k29-weakened-tests.md): Two tests had lost their strict case.
-- [k3-empty-volumes-lose-writes](bug-k3-empty-volumes-lose-writes.md): Nodes that booted without their volumes took over, and the returning volumes lost writes.
-- [k30-library-soname](bug-k30-library-soname.md): A program built for an earlier librpstore loaded a later one and crashed.
-- [k31-late-relief](bug-k31-late-relief.md): Placement moved one more range although the load only alternated between two spread routes.
-- [k31-old-checkpoint-probe](bug-k31-old-checkpoint-probe.md): The audit's `old-checkpoint` scenario sometimes missed its probe.
-- [k31-unconfirmed-relay](bug-k31-unconfirmed-relay.md): A leader assigned a stopped node as a relay although others had answered.
-- [k32-blind-checker](bug-k32-blind-checker.md): After a quorum loss, the simulator and the audit accepted the loss of any write.
-- [k4-repair-discards-learner-copy](bug-k4-repair-discards-learner-copy.md): `repair` recreated a range that a running learner stored.
-- [k4-survivor-names-no-dead-node](bug-k4-survivor-names-no-dead-node.md): The only replica of a group could not be recovered if its log named no dead node.
-- [k5-missing-group-at-upgrade](bug-k5-missing-group-at-upgrade.md): A stale replica served a range whose directory was absent on the two others.
-- [k5-missing-wal-at-upgrade](bug-k5-missing-wal-at-upgrade.md): The first start after an upgrade and a reboot can miss that the newest log file is absent (fixed).
-- [k8-evicted-node-tombstone](bug-k8-evicted-node-tombstone.md): Gossip forgot a departed node, whose disk could then return as a second owner.
-- [key-column-value](bug-key-column-value.md): `--key-column value` dropped the other of two columns.
-- [killed-start-unverifies-node](bug-killed-start-unverifies-node.md): A kill during the first sync of a start made every replica unverified.
-- [large-lost-writes-block-others](bug-large-lost-writes-block-others.md): Large writes to a lost range made the same client's healthy writes fail as `overloaded`.
-- [large-part-empty-backup](bug-large-part-empty-backup.md): `backup` with a large `--part-size` wrote empty parts and exited 0.
-- [large-value-scans-memory](bug-large-value-scans-memory.md): Concurrent scans of 1 MiB records exceeded `--memory-limit`.
-- [late-scan-blames-cluster](bug-late-scan-blames-cluster.md): A scan that the read budget admitted late ended as `unavailable` in a healthy cluster.
-- [latency-table-stops](bug-latency-table-stops.md): The dashboard's latency table stopped after a restart of its node.
-- [link-changes-its-day](bug-link-changes-its-day.md): A dashboard link to 06:00-09:00 showed another day after midnight.
-- [list-only-removes-node](bug-list-only-removes-node.md): `node-remove` with `list_only` drained and removed the node.
-- [load-fails-retention-check](bug-load-fails-retention-check.md): Under write load, a retention that expired nothing was refused.
-- [local-start-joins-other-cluster](bug-local-start-joins-other-cluster.md): A failed `local start` joined the cluster that held its ports.
-- [local-stop-counts-logs](bug-local-stop-counts-logs.md): `local stop` left nodes running if a log file had been deleted.
-- [logged-retention-overrides-later](bug-logged-retention-overrides-later.md): A change that only the logs had overrode a later, acknowledged retention.
-- [longer-retention-refused-in-outage](bug-longer-retention-refused-in-outage.md): While a range was unavailable, a longer retention was refused.
-- [lost-key-fails-shared-lookup](bug-lost-key-fails-shared-lookup.md): The look-up of a lost key failed the writes that shared it.
-- [lost-range-blocks-former-owner](bug-lost-range-blocks-former-owner.md): Writes to a lost range failed the same client's writes to the range's former owner.
-- [lost-thread-blocks-recovery](bug-lost-thread-blocks-recovery.md): The lost event loop of a running node could not be declared dead.
-- [many-versions-exceed-frame](bug-many-versions-exceed-frame.md): The reply for a key with many large stored versions exceeded a frame.
-- [merge-undoes-later-erasures](bug-merge-undoes-later-erasures.md): `restore --base` brought back erased keys, and the runbook skipped a recovery's writes (fixed).
-- [missing-state-directory](bug-missing-state-directory.md): A replica without its empty state directory was neither repaired nor replaced.
-- [missing-thread-directory](bug-missing-thread-directory.md): A node started without its `thread-N` directory.
-- [moved-seed-blocks-new-clients](bug-moved-seed-blocks-new-clients.md): A new client with two seeds fails after one of them has changed its address (fixed).
-- [new-threads-join-other-cluster](bug-new-threads-join-other-cluster.md): New event loops joined another cluster at outdated `--join` addresses.
-- [newest-first-sorts-by-key](bug-newest-first-sorts-by-key.md): "Newest first" gave the last keys of several routes.
-- [night-after-clock-change](bug-night-after-clock-change.md): A night from 22:00 to 02:00 was refused on the day of a clock change.
-- [old-addresses-exhaust-timeout](bug-old-addresses-exhaust-timeout.md): A client spent its timeout on the old addresses of running nodes.
-- [old-disk-confirms-resumed-leader](bug-old-disk-confirms-resumed-leader.md): A forced recovery listed no range if a rolled-back voter answered beside a resumed leader.
-- [old-disk-repeats-forced-recovery](bug-old-disk-repeats-forced-recovery.md): One old disk repeated an earlier forced recovery, and replaced the healthy group.
-- [old-loop-id-kills-moved-node](bug-old-loop-id-kills-moved-node.md): The id of a replaced event loop named its whole node after a change of address.
-- [old-loop-id-kills-stopped-node](bug-old-loop-id-kills-stopped-node.md): The id of a replaced event loop declared its whole stopped node dead.
-- [old-pause-disables-failover](bug-old-pause-disables-failover.md): After one node's pause had ended, a client's write timed out in the next fault.
-- [old-release-destroys-upgraded-directory](bug-old-release-destroys-upgraded-directory.md): 0.5.0 started on a directory of 0.6.0 and deleted its segment files.
-- [old-write-blocks-group](bug-old-write-blocks-group.md): One old write blocked all of a client's later writes to its group.
-- [one-down-node-withholds-ranges](bug-one-down-node-withholds-ranges.md): One down node keeps every recovered range withheld (fixed).
-- [one-node-tls-fails-scans](bug-one-node-tls-fails-scans.md): With TLS, one node with the wrong authority or clock fails every large scan.
-- [one-process-counts-as-mass-failure](bug-one-process-counts-as-mass-failure.md): With several threads, one lost node of four counted as a mass failure.
-- [one-way-cut-fails-write](bug-one-way-cut-fails-write.md): A write without an image spent its timeout at one node that could not reach the leader.
-- [only-seed-answers-no-read](bug-only-seed-answers-no-read.md): A new client failed its reads if its only seed had a hung disk.
-- [opening-leader-blocks-group](bug-opening-leader-blocks-group.md): A replica whose state never opened won an election and kept the leadership.
-- [oversized-body-reset](bug-oversized-body-reset.md): An HTTP body over 8 MiB gets a connection reset instead of status 400.
-- [owner-omits-siblings](bug-owner-omits-siblings.md): A client learned one half of a spread tail, and missed on the other seconds later.
-- [package-deletes-previous-library](bug-package-deletes-previous-library.md): Upgrading the package deleted the library of existing C++ programs (fixed).
-- [page-without-column-fails](bug-page-without-column-fails.md): Paging with `columns` stopped at a page that lacked one (fixed).
-- [parity-rewrite-fills-disk](bug-parity-rewrite-fills-disk.md): Adding parity to older files used up the disk reserve (fixed).
-- [passphrase-key-hangs-node](bug-passphrase-key-hangs-node.md): A renewed `tls.key` with a passphrase hangs a running node.
-- [paused-dead-removal](bug-paused-dead-removal.md): `node remove --dead` declared nodes dead after its caller had given up.
-- [paused-learner-deletes-intact-copy](bug-paused-learner-deletes-intact-copy.md): A learner that stalled during a forced recovery deleted the only intact copy.
-- [paused-loop-escapes-node-commands](bug-paused-loop-escapes-node-commands.md): Node commands acted on only some event loops of a process.
-- [paused-repair-creates-second-owner](bug-paused-repair-creates-second-owner.md): A paused `repair` resumed and created a second owner.
-- [paused-retention-outranks-longer](bug-paused-retention-outranks-longer.md): A paused `config set retention` overrode a later, longer period.
-- [paused-stream-dead-values](bug-paused-stream-dead-values.md): A paused asyncio stream held 60 MiB in a range with overwritten values.
-- [paused-upload-lands-late](bug-paused-upload-lands-late.md): A node that was paused during an HTTP upload executed the expired write.
-- [pending-migration-blocks-reboot](bug-pending-migration-blocks-reboot.md): A node that was upgraded on a full disk refused to start after a reboot.
-- [piped-import-withholds-rows](bug-piped-import-withholds-rows.md): Rows of an open pipe waited for more input, and a signal discarded them (fixed).
-- [pipeline-signal-stores-cut-row](bug-pipeline-signal-stores-cut-row.md): Ctrl-C on a pipeline stored a cut row, or lost complete ones (fixed).
-- [plain-dead-removal-discards-intact-copy](bug-plain-dead-removal-discards-intact-copy.md): Plain `node remove --dead` discarded the last intact copy.
-- [previous-address-binds-foreign-cluster](bug-previous-address-binds-foreign-cluster.md): One foreign seed won if its cluster had once had another seed's address.
-- [proxy-blocks-dashboard](bug-proxy-blocks-dashboard.md): The dashboard did not load through a reverse proxy with a host name (fixed).
-- [python-huge-arguments](bug-python-huge-arguments.md): `timeout=inf` and `limit=2**64` raised errors that are no `rpstore.Error`.
-- [python-tls-crash-at-exit](bug-python-tls-crash-at-exit.md): A Python program with an active TLS client could crash at exit (fixed).
-- [queued-upload-lands-late](bug-queued-upload-lands-late.md): A write that waited for HTTP memory ran long after its caller had closed.
-- [range-alert-silent-after-restart](bug-range-alert-silent-after-restart.md): `RpstoreRangeUnavailable` stayed silent after a restart of all nodes.
-- [read-position-misses-refused-range](bug-read-position-misses-refused-range.md): A read position did not cover the refused part of a scattered range (fixed).
-- [reads-exceed-memory-limit](bug-reads-exceed-memory-limit.md): HTTP reads of values that expand in JSON exceeded `--memory-limit`.
-- [reads-stall-on-removed-nodes](bug-reads-stall-on-removed-nodes.md): Reads time out in a healthy cluster when the cached replicas are gone.
-- [readyz-between-fetches](bug-readyz-between-fetches.md): `/readyz` succeeded between a voter's failed attempts to fetch its replica.
-- [readyz-while-behind](bug-readyz-while-behind.md): `/readyz` is 200 while a replica is far behind.
-- [readyz-without-replica](bug-readyz-without-replica.md): `/readyz` succeeded while the node was still fetching a replica.
-- [recovery-deadlock-newer-former-member](bug-recovery-deadlock-newer-former-member.md): A forced recovery never ended although two replicas ran.
-- [recovery-discards-newer-learner](bug-recovery-discards-newer-learner.md): A forced recovery preferred a stale voter to a learner that held every write.
-- [recovery-doubles-a-host](bug-recovery-doubles-a-host.md): A recovered group acknowledged writes with two replicas in one process.
-- [recovery-drops-last-copy](bug-recovery-drops-last-copy.md): A failed copy was never repeated, and a missed replica's retired copy was freed (fixed).
-- [recovery-list-is-cut](bug-recovery-list-is-cut.md): A forced recovery lost writes outside the ranges that it listed.
-- [recovery-messages-assume-finalized](bug-recovery-messages-assume-finalized.md): Two steps of a forced recovery misled the operator during an upgrade (fixed).
-- [recovery-reverts-retention](bug-recovery-reverts-retention.md): A forced recovery brought back an earlier retention, which erased the recovered records.
-- [recovery-skips-group-with-departed-voters](bug-recovery-skips-group-with-departed-voters.md): A forced recovery exited with 0 and skipped a group whose survivor knew only former members.
-- [remove-ignores-kept-replica](bug-remove-ignores-kept-replica.md): `node remove` succeeded for the node with the only other copy of a sole survivor.
-- [remove-unknown-groups](bug-remove-unknown-groups.md): `node remove` returned 0 while its nodes held every replica of a group.
-- [removed-learner-becomes-voter](bug-removed-learner-becomes-voter.md): `node remove` returned 0 for a node that then became a voter.
-- [removed-node-rejoins-with-threads](bug-removed-node-rejoins-with-threads.md): A removed node took replicas again after a restart with more threads.
-- [removed-nominee-is-not-awaited](bug-removed-nominee-is-not-awaited.md): A stale group took the ranges of a removed node that a forced recovery had nominated.
-- [reopened-leader-overwrites-insert](bug-reopened-leader-overwrites-insert.md): A leader that reopened its store let an insert overwrite an acknowledged one.
-- [repair-needs-surviving-group](bug-repair-needs-surviving-group.md): `repair` never succeeded if no group had a replica left.
-- [repair-omits-lost-source](bug-repair-omits-lost-source.md): `repair` did not say that the source of a staged copy was lost.
-- [repair-onto-full-disk](bug-repair-onto-full-disk.md): A rebuild or a drain moved replicas onto a full disk, and every write was then refused.
-- [repair-restarts-retention-cutoff](bug-repair-restarts-retention-cutoff.md): A recreated range kept and accepted expired records.
-- [repeated-generation-reuses-terms](bug-repeated-generation-reuses-terms.md): Replicas differed silently if a confirmed old disk predated an earlier `confirm-disks` (fixed).
-- [repeated-hour-is-ambiguous](bug-repeated-hour-is-ambiguous.md): The dashboard showed the repeated hour of a clock change twice.
-- [repeated-retention-outranks-later](bug-repeated-retention-outranks-later.md): A repeated, unconfirmed retention overrode a later, longer one.
-- [repeated-retention-outranks-logged](bug-repeated-retention-outranks-logged.md): A repeated `config set retention` deleted records without `--accept-data-loss`.
-- [repeated-retention-outranks-stalled-longer](bug-repeated-retention-outranks-stalled-longer.md): A paused change overrode a longer period that had succeeded.
-- [replaced-leader-hides-stall](bug-replaced-leader-hides-stall.md): A write was resent to one paused node if the cached leader's address had a new node.
-- [restart-hides-learner-from-recovery](bug-restart-hides-learner-from-recovery.md): After a restart of all nodes, the runbook missed a learner's only copy.
-- [restart-sample-misses-majority](bug-restart-sample-misses-majority.md): After a restart with one zone down, some groups waited indefinitely although most hosts ran.
-- [restarted-seed-misses-successor](bug-restarted-seed-misses-successor.md): A survivor that had just restarted recovered its groups without asking a node that joined in its absence.
-- [restore-needs-write-access](bug-restore-needs-write-access.md): A backup could not be restored or verified from read-only storage.
-- [restore-step-changes-healthy-ranges](bug-restore-step-changes-healthy-ranges.md): The last step of the forced recovery's runbook changed healthy ranges.
-- [resumed-leader-approves-retention](bug-resumed-leader-approves-retention.md): A shorter retention deleted records without `--accept-data-loss`.
-- [resumed-leader-hides-lost-range](bug-resumed-leader-hides-lost-range.md): A forced recovery from a leader that had just resumed listed no range.
-- [resumed-leader-wins-recovery](bug-resumed-leader-wins-recovery.md): A forced recovery nominated a stale leader that had just resumed.
-- [resumed-restore-hides-skipped](bug-resumed-restore-hides-skipped.md): A resumed restore exited 0, and no run reported the records that it had not stored.
-- [retention-change-not-applied](bug-retention-change-not-applied.md): `config set retention` succeeded although no group had applied it.
-- [retention-changes-share-version](bug-retention-changes-share-version.md): After a change by a fast clock, two later changes got the same version.
-- [retention-guard-bypass](bug-retention-guard-bypass.md): A restarted node that knew no group accepted a destructive retention.
-- [retention-lags-after-leader-change](bug-retention-lags-after-leader-change.md): Each change of leader delayed expiry further.
-- [retention-setting-lost-on-full-disks](bug-retention-setting-lost-on-full-disks.md): A retention that was set on full disks reverted at the restart.
-- [retirement-deletes-last-copy](bug-retirement-deletes-last-copy.md): A returning node deleted the last copy of a range whose former group has retired (fixed).
-- [reverse-paging-repeats-records](bug-reverse-paging-repeats-records.md): Paging as the manual said omitted records in reverse (fixed).
-- [rotated-addresses-fail-requests](bug-rotated-addresses-fail-requests.md): Open clients timed out after all nodes had restarted at each other's addresses.
-- [route-check-skips-groups](bug-route-check-skips-groups.md): A writer of several groups checked the members of only some.
-- [route-order](bug-route-order.md): Key bounds over several routes omitted or included routes with `-`, `.` or a space (fixed).
-- [route-trim-selects-other-route](bug-route-trim-selects-other-route.md): A route that ends in a no-break space selected another route.
-- [safe-stop-ends-leases](bug-safe-stop-ends-leases.md): A stop that `safe-to-stop` approved ended the leases of the remaining nodes for good (fixed).
-- [safe-to-stop-ignores-cut-link](bug-safe-to-stop-ignores-cut-link.md): `safe-to-stop` approved a leader whose followers could not reach each other.
-- [scan-parts-exceed-frame](bug-scan-parts-exceed-frame.md): A scan's reply exceeded a frame if its parts had large versions or long bounds.
-- [scrubber-rate-divided](bug-scrubber-rate-divided.md): The scrubber ran at a sixth of its rate if one group had a node's data.
-- [scrubber-skips-unreferenced-bytes](bug-scrubber-skips-unreferenced-bytes.md): The scrubber missed damage that makes a snapshot fail.
-- [search-limit-hides-ownerless-keys](bug-search-limit-hides-ownerless-keys.md): Keys without an owner raised no alert in a large file.
-- [searches-are-not-cancelled](bug-searches-are-not-cancelled.md): Abandoned dashboard searches delayed later requests.
-- [second-recovery-reuses-generation](bug-second-recovery-reuses-generation.md): A second forced recovery reused a generation, and `repair` then created a second owner.
-- [seed-name-first-address](bug-seed-name-first-address.md): A name with several addresses never gets past a machine that is off.
-- [seed-spelling-blocks-failover](bug-seed-spelling-blocks-failover.md): A client with correct seeds failed while one was down, if it spelled them differently.
-- [separator-count-overflow](bug-separator-count-overflow.md): A value with thousands of separators overflowed a signed counter.
-- [shared-witness](bug-shared-witness.md): Two copies of a data directory on one machine share a witness (fixed).
-- [sighup-ends-node](bug-sighup-ends-node.md): SIGHUP ended a node, and systemd would not restart it.
-- [skip-invalid-hides-wrong-cluster](bug-skip-invalid-hides-wrong-cluster.md): `import --skip-invalid` exited 0 with nothing stored if the cluster id was wrong.
-- [slow-chunked-upload-closed](bug-slow-chunked-upload-closed.md): A chunked HTTP upload was cut off after 30 s despite progress (fixed).
-- [slow-client-clock-no-failover](bug-slow-client-clock-no-failover.md): A client's wrong clock disabled the failover of its first write.
-- [slow-clock-at-init-delays-expiry](bug-slow-clock-at-init-delays-expiry.md): One clock that is behind during `init --retention` delayed expiry.
-- [slow-group-takes-credits](bug-slow-group-takes-credits.md): Batches for a slow group starved another group of the same leader.
-- [slow-http-download-truncated](bug-slow-http-download-truncated.md): An HTTP response that was making progress was cut off after status 200 (fixed).
-- [slow-joiner-evicts-healthy-voters](bug-slow-joiner-evicts-healthy-voters.md): Balancing replaced a healthy voter by a node with a slow disk.
-- [slow-link-reads-fail](bug-slow-link-reads-fail.md): On a slow client link, duplicate requests made reads fail.
-- [slow-name-never-connects](bug-slow-name-never-connects.md): A name with several addresses never connected if a connection took over 900 ms.
-- [slow-recovery-after-partition](bug-slow-recovery-after-partition.md): A busy cluster failed writes for over 6 s after a partition had healed.
-- [slow-spare-blocks-rebuilds](bug-slow-spare-blocks-rebuilds.md): One spare node with slow log syncs, or without room, blocked the rebuilds of a lost node.
-- [slow-syncs-depose-leader](bug-slow-syncs-depose-leader.md): With three equally slow disks the leader resigned again and again.
-- [small-buckets-memory](bug-small-buckets-memory.md): Bucket metadata was outside the memory budget.
-- [small-node-stalls-recovery](bug-small-node-stalls-recovery.md): A forced recovery never finished if the added node had fewer threads than the survivor.
-- [small-node-with-threads-blocks-rebuilds](bug-small-node-with-threads-blocks-rebuilds.md): A node with many event loops and little space blocked rebuilds that others had room for.
-- [snapshot-exceeds-frame](bug-snapshot-exceeds-frame.md): A group whose checkpoint exceeded 32 MiB could never rebuild a replica.
-- [snapshot-open-timeout-slow-link](bug-snapshot-open-timeout-slow-link.md): A replica was never rebuilt if its manifest took over a second to transfer.
-- [stale-download-error](bug-stale-download-error.md): "The download failed" stayed on the dashboard.
-- [stale-replica-revives-group](bug-stale-replica-revives-group.md): A long-replaced node revived its groups on two former members.
-- [stale-routes-replace-contacts](bug-stale-routes-replace-contacts.md): In an outage, a client replaced its live contacts with departed nodes.
-- [status-hides-ownerless-ranges](bug-status-hides-ownerless-ranges.md): `status` reported a healthy cluster while ranges had no owner.
-- [stop-token-ignored-before-binding](bug-stop-token-ignored-before-binding.md): A stopped scan of a new client waited for its timeout.
-- [stopped-loop-keeps-read-budget](bug-stopped-loop-keeps-read-budget.md): An event loop that was stopped but not closed held an `AsyncClient`'s read budget.
-- [stream-memory-dead-values](bug-stream-memory-dead-values.md): `scan_stream` holds the blocks of overwritten values.
-- [stream-timeout-unspecified](bug-stream-timeout-unspecified.md): Scans of the command line and HTTP outlasted their timeout.
-- [suspended-node-looks-healthy](bug-suspended-node-looks-healthy.md): A node that had stopped its replicas passed for healthy, and blocked later rebuilds.
-- [test-ports-collide](bug-test-ports-collide.md): Parallel tests could take each other's ports.
-- [thread-limit-abort](bug-thread-limit-abort.md): A large scan aborts the application if a decode thread cannot start.
-- [three-nodes-scan-serially](bug-three-nodes-scan-serially.md): On three nodes, a new client's scan of thousands of buckets timed out.
-- [three-of-four-wait-after-restart](bug-three-of-four-wait-after-restart.md): With one machine of four off, a restart of the other three stopped all service.
-- [ticket-key-outlives-revocation](bug-ticket-key-outlives-revocation.md): A revoked node's ticket key has effects beyond its three minutes (fixed).
-- [tied-seeds-wait-for-silent-one](bug-tied-seeds-wait-for-silent-one.md): A new TLS client failed although two of its seeds agreed (fixed).
-- [time-of-day-bound](bug-time-of-day-bound.md): `--since 06:00` with a future `--until` started today.
-- [time-range-read-as-offset](bug-time-range-read-as-offset.md): `--since 06:00-09:00` selected everything from 15:00 UTC on (fixed).
-- [time-zone-memory-leak](bug-time-zone-memory-leak.md): Each distinct `time_zone` of an HTTP scan stayed in memory.
-- [tls-abort-at-exit](bug-tls-abort-at-exit.md): A global C++ client with TLS aborts at exit.
-- [tls-foreign-node-no-failover](bug-tls-foreign-node-no-failover.md): With TLS, a foreign node at a dead leader's address fails an open writer for good.
-- [tls-fork-hang](bug-tls-fork-hang.md): With TLS, a new client in a forked child sometimes hangs.
-- [tls-handshake-never-times-out](bug-tls-handshake-never-times-out.md): With TLS, a node that hung and was then power-cycled stayed unreachable for two minutes.
-- [tls-zone-fails-scans](bug-tls-zone-fails-scans.md): Two nodes of one zone with a wrong authority failed large scans.
-- [total-outage-no-critical-alert](bug-total-outage-no-critical-alert.md): No critical alert fired while all nodes were down.
-- [truncated-pipe](bug-truncated-pipe.md): Input that is cut inside a CSV row's last cell silently stored a wrong record (fixed).
-- [unavailable-range-blocks-others](bug-unavailable-range-blocks-others.md): HTTP requests for an unavailable range stalled and failed those for healthy ranges.
-- [unbound-client-ignores-write-bound](bug-unbound-client-ignores-write-bound.md): A client that had not reached its cluster held any amount of pending writes.
-- [unconfirmed-mark-stays-with-address](bug-unconfirmed-mark-stays-with-address.md): A node that started without its volume counted as confirmed at another address.
-- [unconfirmed-retention-is-overridden](bug-unconfirmed-retention-is-overridden.md): After a restart on full disks, a shorter period passed for a longer one.
-- [unequal-threads-no-rebuild](bug-unequal-threads-no-rebuild.md): With very unequal `--threads`, a lost node's replicas are never rebuilt.
-- [unknown-column-in-large-result](bug-unknown-column-in-large-result.md): A misspelled `--columns` name gave an empty column in a result over 64 MiB.
-- [unknown-kind-erases-range](bug-unknown-kind-erases-range.md): A mutation of kind 3 in a batch erased a range.
-- [unreachable-seed-reads-as-overload](bug-unreachable-seed-reads-as-overload.md): A write to an unreachable seed ended as `overloaded`.
-- [unreadable-disk-never-replaced](bug-unreadable-disk-never-replaced.md): A replica that its own disk could not repair never moved to a spare node.
-- [untimed-keys-in-time-queries](bug-untimed-keys-in-time-queries.md): A query by time selected keys that have no time.
-- [upgrade-full-disk](bug-upgrade-full-disk.md): The first start after an upgrade from 0.4.0 failed on a full disk.
-- [uppercase-month-is-minutes](bug-uppercase-month-is-minutes.md): `erase-range --until "6M ago"` meant six minutes.
-- [vector-subtraction-overflows](bug-vector-subtraction-overflows.md): The AVX2 digit kernel had a signed overflow (fixed).
-- [verify-missing-report](bug-verify-missing-report.md): `verify` crashed its node when a replica outside the route stood in for a silent member.
-- [waiting-node-stores-other-cluster](bug-waiting-node-stores-other-cluster.md): A node whose `--join` named one cluster held replicas of another (fixed).
-- [wal-damage-no-alert](bug-wal-damage-no-alert.md): Damage in the log was counted by no metric.
-- [wal-keeps-disk-full](bug-wal-keeps-disk-full.md): Free log files kept a small disk full.
-- [wide-scans-fail-healthy-reads](bug-wide-scans-fail-healthy-reads.md): Scans that span a lost and a healthy range made reads of the healthy one fail.
-- [wide-text-is-cut](bug-wide-text-is-cut.md): The dashboard cut or collapsed cells without a sign.
-- [withheld-range-skips-retention-check](bug-withheld-range-skips-retention-check.md): A retention deleted the records of a withheld range without `--accept-data-loss`.
-- [write-during-retention-check](bug-write-during-retention-check.md): The check of a shorter retention missed concurrent writes.
-- [writer-misses-new-addresses](bug-writer-misses-new-addresses.md): A busy writer never learns its followers' new addresses.
-- [yearless-date-erases-history](bug-yearless-date-erases-history.md): The time of day of a date without a year was read as its year (fixed).
-- [zone-outage-blocks-spread](bug-zone-outage-blocks-spread.md): No range moved or spread while one of three zones was down.
+- [abandoned-reads-refuse-others](bugs/abandoned-reads-refuse-others.md): 4,096 abandoned scans refused every HTTP request.
+- [abandoned-scans-block-healthz](bugs/abandoned-scans-block-healthz.md): Requests of disconnected clients keep their connection slots.
+- [abandoned-writes-block-healthz](bugs/abandoned-writes-block-healthz.md): Writes whose callers had disconnected kept their HTTP connection slots.
+- [adopted-learner-shares-process](bugs/adopted-learner-shares-process.md): A sole survivor promoted a learner in its own process, which then acknowledged writes alone.
+- [announced-frames-close-others](bugs/announced-frames-close-others.md): Four bytes from one client closed the connections of others.
+- [async-cancel-descriptors](bugs/async-cancel-descriptors.md): Each cancelled asyncio call keeps a file descriptor until its timeout.
+- [async-locate](bugs/async-locate.md): `AsyncClient.locate` overruns its timeout, and makes `close` skip pending writes.
+- [b11-reboot-needs-flag](bugs/b11-reboot-needs-flag.md): Two pages disagreed on the command after a reboot with one member lost.
+- [backup-counts-other-files](bugs/backup-counts-other-files.md): A backup that was copied with macOS could not be restored.
+- [backup-resumes-other-cluster](bugs/backup-resumes-other-cluster.md): `backup` continued the incomplete backup of another cluster.
+- [backup-url-is-local-path](bugs/backup-url-is-local-path.md): A backup to a URL went to a local directory (fixed).
+- [bad-disk-condemns-peers](bugs/bad-disk-condemns-peers.md): One disk that returned wrong bytes made both intact replicas count as damaged.
+- [bare-year-bound](bugs/bare-year-bound.md): `erase-range --until 2026` meant 20:26 today.
+- [base64-plus-wrong-key](bugs/base64-plus-wrong-key.md): A `+` in a base64 URL parameter named another key.
+- [blocked-log-stops-cluster](bugs/blocked-log-stops-cluster.md): A stalled reader of standard error froze the nodes.
+- [boot-clock-stops-service](bugs/boot-clock-stops-service.md): A TLS node that boots before its clock is set is never restarted.
+- [broadcast-client-keeps-only-seeds](bugs/broadcast-client-keeps-only-seeds.md): With `addressing broadcast`, a client fails once its seeds are down.
+- [broadcast-import-no-retry](bugs/broadcast-import-no-retry.md): With `addressing broadcast`, import did not retry an unreachable range.
+- [broken-link-withholds-ranges](bugs/broken-link-withholds-ranges.md): One broken link kept a recovered group's ranges withheld (fixed).
+- [burst-deposes-leader](bugs/burst-deposes-leader.md): A burst of client packets that outlasted the election timeout deposed a working leader.
+- [busy-client-keeps-removed-contacts](bugs/busy-client-keeps-removed-contacts.md): After all machines were replaced, an open client had one live contact.
+- [clock-fetch-reads-as-overload](bugs/clock-fetch-reads-as-overload.md): A first put that ran out of time blamed an overload (fixed).
+- [closed-loop-keeps-read-budget](bugs/closed-loop-keeps-read-budget.md): An `AsyncClient` refused all reads after an event loop closed with an unfinished one.
+- [closed-nominee-stalls-recovery](bugs/closed-nominee-stalls-recovery.md): A forced recovery exited with 0 although its closed nominee could not bring the other survivor up to date.
+- [closed-replica-loses-recovery](bugs/closed-replica-loses-recovery.md): A forced recovery ignored a replica whose state was closed, and deleted its newer log.
+- [closed-replicas-exchange-leadership](bugs/closed-replicas-exchange-leadership.md): Two replicas with closed states handed the leadership back and forth at every tick.
+- [closed-standard-input](bugs/closed-standard-input.md): `import -` hung if standard input was closed.
+- [columns-blank-after-whitespace](bugs/columns-blank-after-whitespace.md): Columns are empty for a JSON value that starts with whitespace.
+- [columns-id-is-blank](bugs/columns-id-is-blank.md): `--columns id,name` exported an empty `id` column.
+- [concurrent-drains-leave-two-nodes](bugs/concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes.
+- [config-set-waits-for-silent-node](bugs/config-set-waits-for-silent-node.md): With one of three nodes silent, `config set` took 9 to 12 s.
+- [confirmer-ignores-hidden-groups](bugs/confirmer-ignores-hidden-groups.md): A recovered group confirmed a stale range while a learner held the newer copy.
+- [corruption-report-ignored](bugs/corruption-report-ignored.md): Nodes ignored a client's report of a damaged block.
+- [create-ca-overwrites-certificate](bugs/create-ca-overwrites-certificate.md): `cert create-ca` overwrote the `ca.crt` of a TLS directory.
+- [cross-origin-get-executes](bugs/cross-origin-get-executes.md): Without TLS, a page of another origin could start a GET.
+- [csv-base64-is-not-decoded](bugs/csv-base64-is-not-decoded.md): A CSV column `value_base64` was stored undecoded.
+- [csv-formula-after-semicolon](bugs/csv-formula-after-semicolon.md): The CSV formula guard missed a formula after `;` or a line break.
+- [cut-leader-delays-every-write](bugs/cut-leader-delays-every-write.md): A leader that one client could not reach delayed each of its sparse writes.
+- [cut-off-relay-hides-new-leader](bugs/cut-off-relay-hides-new-leader.md): Some writes of a hot route took seconds after the leader's zone had lost power.
+- [damage-runbook-erases-siblings](bugs/damage-runbook-erases-siblings.md): The runbook for damage beyond the parity erased intact records (fixed).
+- [damaged-checkpoint-is-never-deleted](bugs/damaged-checkpoint-is-never-deleted.md): A node kept the files of a group that it had left if their checkpoint was damaged.
+- [damaged-membership-not-recovered](bugs/damaged-membership-not-recovered.md): A node without `--join` did not recover a damaged `membership` file.
+- [damaged-nominee-deletes-intact-learner](bugs/damaged-nominee-deletes-intact-learner.md): A forced recovery replaced a learner's intact copy with the nominee's damaged one.
+- [damaged-snapshot-evicts-intact-replica](bugs/damaged-snapshot-evicts-intact-replica.md): One flipped bit was copied to all replicas, and the intact replica was deleted.
+- [damaged-state-file-sets-no-metric](bugs/damaged-state-file-sets-no-metric.md): A damaged `membership` or `init_ballot` file raised no alert.
+- [damaged-tombstones-count-again](bugs/damaged-tombstones-count-again.md): A damaged `tombstones` file counted as a new corruption at every start.
+- [dead-address-kills-starting-node](bugs/dead-address-kills-starting-node.md): `node remove --dead ADDRESS` declared dead the node that started at that address meanwhile.
+- [dead-learner-is-no-substitute](bugs/dead-learner-is-no-substitute.md): A forced recovery exited with 0 and recovered nothing if the survivor had stopped during a drain.
+- [deadline-ignored-during-upgrade](bugs/deadline-ignored-during-upgrade.md): An HTTP put overwrote a later write despite its `deadline` (fixed).
+- [default-id-merges-rows](bugs/default-id-merges-rows.md): An import merged different rows, and counted each as a record (fixed).
+- [delayed-retention-deletes](bugs/delayed-retention-deletes.md): A paused node applied an expired `config set retention` over a later one.
+- [deleted-lock-corrupts-wal](bugs/deleted-lock-corrupts-wal.md): After `lock` was deleted, a second process overwrote the live log.
+- [denied-batch-holds-credits](bugs/denied-batch-holds-credits.md): Forbidden batches held the credits of authorized clients.
+- [disk-alert-after-refusals](bugs/disk-alert-after-refusals.md): `RpstoreDiskFillsSoon` stays silent while a slowly filling disk stops all writes.
+- [distant-client-keeps-dropped-connections](bugs/distant-client-keeps-dropped-connections.md): A distant TLS client failed after a firewall had forgotten its connections (fixed).
+- [download-differs-from-page](bugs/download-differs-from-page.md): The dashboard's download had other rows than the page.
+- [download-escapes-bytes](bugs/download-escapes-bytes.md): The dashboard's CSV had `\xNN` where the API's has the byte.
+- [drain-cancel-is-lost](bugs/drain-cancel-is-lost.md): `node drain --cancel` exited with 0, but the node stayed draining.
+- [early-year-is-misprinted](bugs/early-year-is-misprinted.md): A time before the year 1000 was printed in a form that did not parse.
+- [ed25519-authority-refused](bugs/ed25519-authority-refused.md): `cert issue` refused an Ed25519 authority.
+- [election-loop-unsplittable-buckets](bugs/election-loop-unsplittable-buckets.md): A new leader decoded every unsplittable bucket in one loop iteration.
+- [empty-seeds-selects-local-cluster](bugs/empty-seeds-selects-local-cluster.md): An empty environment variable selected the default (fixed).
+- [erase-by-time-erases-twice](bugs/erase-by-time-erases-twice.md): `erase-range` by time erased a record that was inserted after its key's erasure.
+- [erase-by-time-fails-on-slow-link](bugs/erase-by-time-fails-on-slow-link.md): `erase-range` by time stopped midway on a slow uplink.
+- [erase-range-dry-run-erases](bugs/erase-range-dry-run-erases.md): `erase-range --from= --dry-run` erased the range.
+- [erase-range-loops-at-relay](bugs/erase-range-loops-at-relay.md): `EraseRange` spends its timeout if its bucket moves while the client uses a relay.
+- [erase-range-skips-confirmation](bugs/erase-range-skips-confirmation.md): `erase-range` did not ask on a terminal if its output was logged.
+- [erase-routes-outside-bounds](bugs/erase-routes-outside-bounds.md): `erase-range` failed if a listed route lay outside `--from` and `--to` (fixed).
+- [erased-large-values-keep-disk](bugs/erased-large-values-keep-disk.md): Erasing a few large values freed no disk space.
+- [erased-records-keep-expiry-suspended](bugs/erased-records-keep-expiry-suspended.md): Expiry stayed suspended after the older records were erased.
+- [erased-value-stays-in-log](bugs/erased-value-stays-in-log.md): No command removed an erased value from the write-ahead log.
+- [expired-authority-issues](bugs/expired-authority-issues.md): `cert issue` succeeded with an expired authority.
+- [expired-client-keeps-writing](bugs/expired-client-keeps-writing.md): An expired certificate kept its rights on open connections.
+- [expired-client-outcome-unknown](bugs/expired-client-outcome-unknown.md): The first write after a client's certificate had expired ended as `outcome_unknown`.
+- [expired-retry-never-ends](bugs/expired-retry-never-ends.md): One node's crash failed a restore that had expired records.
+- [failed-start-pins-threads](bugs/failed-start-pins-threads.md): After a failed start with more threads, a node refused its previous `--threads`.
+- [failing-spare-blocks-rebuilds](bugs/failing-spare-blocks-rebuilds.md): One spare node with a failing disk blocked every rebuild.
+- [failover-stalls-write-twice](bugs/failover-stalls-write-twice.md): A write with an outdated image waited twice for one silent leader.
+- [finished-batches-block-writes](bugs/finished-batches-block-writes.md): Completed batches of other clients made an idle group refuse writes.
+- [forgotten-connections-fail-requests](bugs/forgotten-connections-fail-requests.md): The first request failed after a firewall had forgotten a client's connections.
+- [forked-child-hangs-at-exit](bugs/forked-child-hangs-at-exit.md): A forked C++ child hung in the destructor of an inherited client.
+- [former-nominee-hides-lost-range](bugs/former-nominee-hides-lost-range.md): A second forced recovery did not list a group whose resumed leader had been nominated in the first.
+- [formula-escape-in-header](bugs/formula-escape-in-header.md): Import kept the `'` that an export puts before a column name.
+- [frozen-delta-blocks-writes](bugs/frozen-delta-blocks-writes.md): A handoff to a slow target refused writes for many seconds.
+- [full-btrfs-no-restart](bugs/full-btrfs-no-restart.md): A node could not restart on a full copy-on-write file system.
+- [full-log-aborts](bugs/full-log-aborts.md): Commands aborted, or exited 0 with no output, on a full disk.
+- [half-closed-writer-evicted](bugs/half-closed-writer-evicted.md): At the connection limit, a half-closed writer lost its response.
+- [half-joined-node-blocks-recovery](bugs/half-joined-node-blocks-recovery.md): A node that refused to join kept recovered ranges withheld.
+- [handoff-exceeds-frame](bugs/handoff-exceeds-frame.md): A range of many buckets with long keys could not be handed off.
+- [handoff-with-dead-node](bugs/handoff-with-dead-node.md): A group handed its range to nodes that it knew to be dead.
+- [header-line-break](bugs/header-line-break.md): A CSV header with a line break in a cell was refused.
+- [healthy-while-disks-full](bugs/healthy-while-disks-full.md): `status` and the dashboard showed no problem while full disks refused writes.
+- [hot-route-recovers-late](bugs/hot-route-recovers-late.md): A hot route's inserts still took over 250 ms in the fourth second after a failure.
+- [http-batch-timeout-multiplied](bugs/http-batch-timeout-multiplied.md): An HTTP batch went on after a slice had timed out, and could reorder a key.
+- [http-continued-read-as-false](bugs/http-continued-read-as-false.md): `continued=True` was read as false.
+- [http-ignores-conditions](bugs/http-ignores-conditions.md): `PUT` with `If-None-Match: *` overwrote a record.
+- [http-trims-record-id](bugs/http-trims-record-id.md): HTTP trimmed `id` and `id_base64`, and so used another record.
+- [http-wrong-path-reads-as-absent](bugs/http-wrong-path-reads-as-absent.md): A wrong base path answered `not_found`, like an absent key.
+- [hung-disk-never-replaced](bugs/hung-disk-never-replaced.md): A replica whose disk hung was never replaced.
+- [hung-syncs-look-healthy](bugs/hung-syncs-look-healthy.md): With two hung disks, `status`, the alerts and `safe-to-stop` reported health.
+- [idle-host-slows-disk-timeouts](bugs/idle-host-slows-disk-timeouts.md): In an idle cluster, a member with a failing disk was replaced six times too late (fixed).
+- [import-encodings](bugs/import-encodings.md): Import dropped a last letter, and stopped at a repeated byte order mark or an undecodable line.
+- [inbound-loss-delays-resignation](bugs/inbound-loss-delays-resignation.md): A leader that received no packets kept its followers for 2.5 s.
+- [initial-retention-acknowledges-expired](bugs/initial-retention-acknowledges-expired.md): After `init --retention`, an expired key was acknowledged and then vanished (fixed).
+- [insert-batch-memory](bugs/insert-batch-memory.md): Inserts of existing keys took unbounded memory on all three replicas.
+- [intact-replica-installs-damaged-snapshot](bugs/intact-replica-installs-damaged-snapshot.md): A returning intact replica overwrote its files with a damaged snapshot.
+- [intermediate-authority-refused](bugs/intermediate-authority-refused.md): A dedicated intermediate authority could not be trusted alone (fixed).
+- [interrupted-drain-overrides-cancel](bugs/interrupted-drain-overrides-cancel.md): An interrupted `node drain` undid a later `node drain --cancel`.
+- [interrupted-first-starts-block-node](bugs/interrupted-first-starts-block-node.md): Two crashes during a node's first starts left a directory that it refused.
+- [interrupted-recovery-lists-no-range](bugs/interrupted-recovery-lists-no-range.md): An interrupted forced recovery and its repetition printed no range.
+- [interrupted-repair-lists-no-range](bugs/interrupted-repair-lists-no-range.md): An interrupted `repair` lost its list of changes.
+- [interrupted-retention-outranks-logged](bugs/interrupted-retention-outranks-logged.md): An interrupted `config set retention` overrode a later period that only the logs had.
+- [interrupted-retention-overrides-later](bugs/interrupted-retention-overrides-later.md): An interrupted `config set retention` overrode a later one.
+- [interrupted-verifies-livelock](bugs/interrupted-verifies-livelock.md): Interrupted `verify` runs continue on the servers and livelock later ones.
+- [isolated-founder-strands-group](bugs/isolated-founder-strands-group.md): A 35 s partition of a joining node left its new group without a quorum for good.
+- [isolated-node-approves-stop-and-dead](bugs/isolated-node-approves-stop-and-dead.md): A restarted, cut-off node approved `safe-to-stop` and `remove --dead` for a whole group.
+- [joined-hosts-outlive-dead-nodes](bugs/joined-hosts-outlive-dead-nodes.md): Hosts that joined a cut-off pair took its replicas, and served them after the forced recovery (fixed).
+- [k10-foreign-seed](bugs/k10-foreign-seed.md): A new client bound itself to a foreign cluster if the correct seeds were late.
+- [k11-cloned-node-splits-group](bugs/k11-cloned-node-splits-group.md): Two processes with one node id both voted (fixed).
+- [k12-damaged-last-batch](bugs/k12-damaged-last-batch.md): Damage to the last log batch passes for a torn write, but loses no write (not a bug).
+- [k13-compact-hour](bugs/k13-compact-hour.md): The error for the time `2027010806` advised an option that files it under 2034.
+- [k13-formula-round-trip](bugs/k13-formula-round-trip.md): A CSV export and import changed values that resemble formulas.
+- [k13-stray-quotes](bugs/k13-stray-quotes.md): Two stray quotes merged all rows between them.
+- [k15-partial-import-status](bugs/k15-partial-import-status.md): Exit status 3 followed a partial import or restore.
+- [k21-partial-partition-fails-writes](bugs/k21-partial-partition-fails-writes.md): Writes spent their timeout although one path to the leader worked.
+- [k24-detach-crash-untested](bugs/k24-detach-crash-untested.md): The fix of a crash in `pthread_detach` had no test.
+- [k25-paused-stream-memory](bugs/k25-paused-stream-memory.md): A paused stream of small records holds ten times its page size.
+- [k27-small-disk-cycles-replicas](bugs/k27-small-disk-cycles-replicas.md): A node with a small disk lost and regained replicas in a cycle.
+- [k29-simultaneous-start-recovers-slowly](bugs/k29-simultaneous-start-recovers-slowly.md): Writes stay slow for seconds after thousands of idle clients resume at once.
+- [k29-weakened-tests](bugs/k29-weakened-tests.md): Two tests had lost their strict case.
+- [k3-empty-volumes-lose-writes](bugs/k3-empty-volumes-lose-writes.md): Nodes that booted without their volumes took over, and the returning volumes lost writes.
+- [k30-library-soname](bugs/k30-library-soname.md): A program built for an earlier librpstore loaded a later one and crashed.
+- [k31-late-relief](bugs/k31-late-relief.md): Placement moved one more range although the load only alternated between two spread routes.
+- [k31-old-checkpoint-probe](bugs/k31-old-checkpoint-probe.md): The audit's `old-checkpoint` scenario sometimes missed its probe.
+- [k31-unconfirmed-relay](bugs/k31-unconfirmed-relay.md): A leader assigned a stopped node as a relay although others had answered.
+- [k32-blind-checker](bugs/k32-blind-checker.md): After a quorum loss, the simulator and the audit accepted the loss of any write.
+- [k4-repair-discards-learner-copy](bugs/k4-repair-discards-learner-copy.md): `repair` recreated a range that a running learner stored.
+- [k4-survivor-names-no-dead-node](bugs/k4-survivor-names-no-dead-node.md): The only replica of a group could not be recovered if its log named no dead node.
+- [k5-missing-group-at-upgrade](bugs/k5-missing-group-at-upgrade.md): A stale replica served a range whose directory was absent on the two others.
+- [k5-missing-wal-at-upgrade](bugs/k5-missing-wal-at-upgrade.md): The first start after an upgrade and a reboot can miss that the newest log file is absent (fixed).
+- [k8-evicted-node-tombstone](bugs/k8-evicted-node-tombstone.md): Gossip forgot a departed node, whose disk could then return as a second owner.
+- [key-column-value](bugs/key-column-value.md): `--key-column value` dropped the other of two columns.
+- [killed-start-unverifies-node](bugs/killed-start-unverifies-node.md): A kill during the first sync of a start made every replica unverified.
+- [large-lost-writes-block-others](bugs/large-lost-writes-block-others.md): Large writes to a lost range made the same client's healthy writes fail as `overloaded`.
+- [large-part-empty-backup](bugs/large-part-empty-backup.md): `backup` with a large `--part-size` wrote empty parts and exited 0.
+- [large-value-scans-memory](bugs/large-value-scans-memory.md): Concurrent scans of 1 MiB records exceeded `--memory-limit`.
+- [late-scan-blames-cluster](bugs/late-scan-blames-cluster.md): A scan that the read budget admitted late ended as `unavailable` in a healthy cluster.
+- [latency-table-stops](bugs/latency-table-stops.md): The dashboard's latency table stopped after a restart of its node.
+- [link-changes-its-day](bugs/link-changes-its-day.md): A dashboard link to 06:00-09:00 showed another day after midnight.
+- [list-only-removes-node](bugs/list-only-removes-node.md): `node-remove` with `list_only` drained and removed the node.
+- [load-fails-retention-check](bugs/load-fails-retention-check.md): Under write load, a retention that expired nothing was refused.
+- [local-start-joins-other-cluster](bugs/local-start-joins-other-cluster.md): A failed `local start` joined the cluster that held its ports.
+- [local-stop-counts-logs](bugs/local-stop-counts-logs.md): `local stop` left nodes running if a log file had been deleted.
+- [logged-retention-overrides-later](bugs/logged-retention-overrides-later.md): A change that only the logs had overrode a later, acknowledged retention.
+- [longer-retention-refused-in-outage](bugs/longer-retention-refused-in-outage.md): While a range was unavailable, a longer retention was refused.
+- [lost-key-fails-shared-lookup](bugs/lost-key-fails-shared-lookup.md): The look-up of a lost key failed the writes that shared it.
+- [lost-range-blocks-former-owner](bugs/lost-range-blocks-former-owner.md): Writes to a lost range failed the same client's writes to the range's former owner.
+- [lost-thread-blocks-recovery](bugs/lost-thread-blocks-recovery.md): The lost event loop of a running node could not be declared dead.
+- [many-versions-exceed-frame](bugs/many-versions-exceed-frame.md): The reply for a key with many large stored versions exceeded a frame.
+- [merge-undoes-later-erasures](bugs/merge-undoes-later-erasures.md): `restore --base` brought back erased keys, and the runbook skipped a recovery's writes (fixed).
+- [missing-state-directory](bugs/missing-state-directory.md): A replica without its empty state directory was neither repaired nor replaced.
+- [missing-thread-directory](bugs/missing-thread-directory.md): A node started without its `thread-N` directory.
+- [moved-seed-blocks-new-clients](bugs/moved-seed-blocks-new-clients.md): A new client with two seeds fails after one of them has changed its address (fixed).
+- [new-threads-join-other-cluster](bugs/new-threads-join-other-cluster.md): New event loops joined another cluster at outdated `--join` addresses.
+- [newest-first-sorts-by-key](bugs/newest-first-sorts-by-key.md): "Newest first" gave the last keys of several routes.
+- [night-after-clock-change](bugs/night-after-clock-change.md): A night from 22:00 to 02:00 was refused on the day of a clock change.
+- [old-addresses-exhaust-timeout](bugs/old-addresses-exhaust-timeout.md): A client spent its timeout on the old addresses of running nodes.
+- [old-disk-confirms-resumed-leader](bugs/old-disk-confirms-resumed-leader.md): A forced recovery listed no range if a rolled-back voter answered beside a resumed leader.
+- [old-disk-repeats-forced-recovery](bugs/old-disk-repeats-forced-recovery.md): One old disk repeated an earlier forced recovery, and replaced the healthy group.
+- [old-loop-id-kills-moved-node](bugs/old-loop-id-kills-moved-node.md): The id of a replaced event loop named its whole node after a change of address.
+- [old-loop-id-kills-stopped-node](bugs/old-loop-id-kills-stopped-node.md): The id of a replaced event loop declared its whole stopped node dead.
+- [old-pause-disables-failover](bugs/old-pause-disables-failover.md): After one node's pause had ended, a client's write timed out in the next fault.
+- [old-release-destroys-upgraded-directory](bugs/old-release-destroys-upgraded-directory.md): 0.5.0 started on a directory of 0.6.0 and deleted its segment files.
+- [old-write-blocks-group](bugs/old-write-blocks-group.md): One old write blocked all of a client's later writes to its group.
+- [one-down-node-withholds-ranges](bugs/one-down-node-withholds-ranges.md): One down node keeps every recovered range withheld (fixed).
+- [one-node-tls-fails-scans](bugs/one-node-tls-fails-scans.md): With TLS, one node with the wrong authority or clock fails every large scan.
+- [one-process-counts-as-mass-failure](bugs/one-process-counts-as-mass-failure.md): With several threads, one lost node of four counted as a mass failure.
+- [one-way-cut-fails-write](bugs/one-way-cut-fails-write.md): A write without an image spent its timeout at one node that could not reach the leader.
+- [only-seed-answers-no-read](bugs/only-seed-answers-no-read.md): A new client failed its reads if its only seed had a hung disk.
+- [opening-leader-blocks-group](bugs/opening-leader-blocks-group.md): A replica whose state never opened won an election and kept the leadership.
+- [oversized-body-reset](bugs/oversized-body-reset.md): An HTTP body over 8 MiB gets a connection reset instead of status 400.
+- [owner-omits-siblings](bugs/owner-omits-siblings.md): A client learned one half of a spread tail, and missed on the other seconds later.
+- [package-deletes-previous-library](bugs/package-deletes-previous-library.md): Upgrading the package deleted the library of existing C++ programs (fixed).
+- [page-without-column-fails](bugs/page-without-column-fails.md): Paging with `columns` stopped at a page that lacked one (fixed).
+- [parity-rewrite-fills-disk](bugs/parity-rewrite-fills-disk.md): Adding parity to older files used up the disk reserve (fixed).
+- [passphrase-key-hangs-node](bugs/passphrase-key-hangs-node.md): A renewed `tls.key` with a passphrase hangs a running node.
+- [paused-dead-removal](bugs/paused-dead-removal.md): `node remove --dead` declared nodes dead after its caller had given up.
+- [paused-learner-deletes-intact-copy](bugs/paused-learner-deletes-intact-copy.md): A learner that stalled during a forced recovery deleted the only intact copy.
+- [paused-loop-escapes-node-commands](bugs/paused-loop-escapes-node-commands.md): Node commands acted on only some event loops of a process.
+- [paused-repair-creates-second-owner](bugs/paused-repair-creates-second-owner.md): A paused `repair` resumed and created a second owner.
+- [paused-retention-outranks-longer](bugs/paused-retention-outranks-longer.md): A paused `config set retention` overrode a later, longer period.
+- [paused-stream-dead-values](bugs/paused-stream-dead-values.md): A paused asyncio stream held 60 MiB in a range with overwritten values.
+- [paused-upload-lands-late](bugs/paused-upload-lands-late.md): A node that was paused during an HTTP upload executed the expired write.
+- [pending-migration-blocks-reboot](bugs/pending-migration-blocks-reboot.md): A node that was upgraded on a full disk refused to start after a reboot.
+- [piped-import-withholds-rows](bugs/piped-import-withholds-rows.md): Rows of an open pipe waited for more input, and a signal discarded them (fixed).
+- [pipeline-signal-stores-cut-row](bugs/pipeline-signal-stores-cut-row.md): Ctrl-C on a pipeline stored a cut row, or lost complete ones (fixed).
+- [plain-dead-removal-discards-intact-copy](bugs/plain-dead-removal-discards-intact-copy.md): Plain `node remove --dead` discarded the last intact copy.
+- [previous-address-binds-foreign-cluster](bugs/previous-address-binds-foreign-cluster.md): One foreign seed won if its cluster had once had another seed's address.
+- [proxy-blocks-dashboard](bugs/proxy-blocks-dashboard.md): The dashboard did not load through a reverse proxy with a host name (fixed).
+- [python-huge-arguments](bugs/python-huge-arguments.md): `timeout=inf` and `limit=2**64` raised errors that are no `rpstore.Error`.
+- [python-tls-crash-at-exit](bugs/python-tls-crash-at-exit.md): A Python program with an active TLS client could crash at exit (fixed).
+- [queued-upload-lands-late](bugs/queued-upload-lands-late.md): A write that waited for HTTP memory ran long after its caller had closed.
+- [range-alert-silent-after-restart](bugs/range-alert-silent-after-restart.md): `RpstoreRangeUnavailable` stayed silent after a restart of all nodes.
+- [read-position-misses-refused-range](bugs/read-position-misses-refused-range.md): A read position did not cover the refused part of a scattered range (fixed).
+- [reads-exceed-memory-limit](bugs/reads-exceed-memory-limit.md): HTTP reads of values that expand in JSON exceeded `--memory-limit`.
+- [reads-stall-on-removed-nodes](bugs/reads-stall-on-removed-nodes.md): Reads time out in a healthy cluster when the cached replicas are gone.
+- [readyz-between-fetches](bugs/readyz-between-fetches.md): `/readyz` succeeded between a voter's failed attempts to fetch its replica.
+- [readyz-while-behind](bugs/readyz-while-behind.md): `/readyz` is 200 while a replica is far behind.
+- [readyz-without-replica](bugs/readyz-without-replica.md): `/readyz` succeeded while the node was still fetching a replica.
+- [recovery-deadlock-newer-former-member](bugs/recovery-deadlock-newer-former-member.md): A forced recovery never ended although two replicas ran.
+- [recovery-discards-newer-learner](bugs/recovery-discards-newer-learner.md): A forced recovery preferred a stale voter to a learner that held every write.
+- [recovery-doubles-a-host](bugs/recovery-doubles-a-host.md): A recovered group acknowledged writes with two replicas in one process.
+- [recovery-drops-last-copy](bugs/recovery-drops-last-copy.md): A failed copy was never repeated, and a missed replica's retired copy was freed (fixed).
+- [recovery-list-is-cut](bugs/recovery-list-is-cut.md): A forced recovery lost writes outside the ranges that it listed.
+- [recovery-messages-assume-finalized](bugs/recovery-messages-assume-finalized.md): Two steps of a forced recovery misled the operator during an upgrade (fixed).
+- [recovery-reverts-retention](bugs/recovery-reverts-retention.md): A forced recovery brought back an earlier retention, which erased the recovered records.
+- [recovery-skips-group-with-departed-voters](bugs/recovery-skips-group-with-departed-voters.md): A forced recovery exited with 0 and skipped a group whose survivor knew only former members.
+- [remove-ignores-kept-replica](bugs/remove-ignores-kept-replica.md): `node remove` succeeded for the node with the only other copy of a sole survivor.
+- [remove-unknown-groups](bugs/remove-unknown-groups.md): `node remove` returned 0 while its nodes held every replica of a group.
+- [removed-learner-becomes-voter](bugs/removed-learner-becomes-voter.md): `node remove` returned 0 for a node that then became a voter.
+- [removed-node-rejoins-with-threads](bugs/removed-node-rejoins-with-threads.md): A removed node took replicas again after a restart with more threads.
+- [removed-nominee-is-not-awaited](bugs/removed-nominee-is-not-awaited.md): A stale group took the ranges of a removed node that a forced recovery had nominated.
+- [reopened-leader-overwrites-insert](bugs/reopened-leader-overwrites-insert.md): A leader that reopened its store let an insert overwrite an acknowledged one.
+- [repair-needs-surviving-group](bugs/repair-needs-surviving-group.md): `repair` never succeeded if no group had a replica left.
+- [repair-omits-lost-source](bugs/repair-omits-lost-source.md): `repair` did not say that the source of a staged copy was lost.
+- [repair-onto-full-disk](bugs/repair-onto-full-disk.md): A rebuild or a drain moved replicas onto a full disk, and every write was then refused.
+- [repair-restarts-retention-cutoff](bugs/repair-restarts-retention-cutoff.md): A recreated range kept and accepted expired records.
+- [repeated-generation-reuses-terms](bugs/repeated-generation-reuses-terms.md): Replicas differed silently if a confirmed old disk predated an earlier `confirm-disks` (fixed).
+- [repeated-hour-is-ambiguous](bugs/repeated-hour-is-ambiguous.md): The dashboard showed the repeated hour of a clock change twice.
+- [repeated-retention-outranks-later](bugs/repeated-retention-outranks-later.md): A repeated, unconfirmed retention overrode a later, longer one.
+- [repeated-retention-outranks-logged](bugs/repeated-retention-outranks-logged.md): A repeated `config set retention` deleted records without `--accept-data-loss`.
+- [repeated-retention-outranks-stalled-longer](bugs/repeated-retention-outranks-stalled-longer.md): A paused change overrode a longer period that had succeeded.
+- [replaced-leader-hides-stall](bugs/replaced-leader-hides-stall.md): A write was resent to one paused node if the cached leader's address had a new node.
+- [restart-hides-learner-from-recovery](bugs/restart-hides-learner-from-recovery.md): After a restart of all nodes, the runbook missed a learner's only copy.
+- [restart-sample-misses-majority](bugs/restart-sample-misses-majority.md): After a restart with one zone down, some groups waited indefinitely although most hosts ran.
+- [restarted-seed-misses-successor](bugs/restarted-seed-misses-successor.md): A survivor that had just restarted recovered its groups without asking a node that joined in its absence.
+- [restore-needs-write-access](bugs/restore-needs-write-access.md): A backup could not be restored or verified from read-only storage.
+- [restore-step-changes-healthy-ranges](bugs/restore-step-changes-healthy-ranges.md): The last step of the forced recovery's runbook changed healthy ranges.
+- [resumed-leader-approves-retention](bugs/resumed-leader-approves-retention.md): A shorter retention deleted records without `--accept-data-loss`.
+- [resumed-leader-hides-lost-range](bugs/resumed-leader-hides-lost-range.md): A forced recovery from a leader that had just resumed listed no range.
+- [resumed-leader-wins-recovery](bugs/resumed-leader-wins-recovery.md): A forced recovery nominated a stale leader that had just resumed.
+- [resumed-restore-hides-skipped](bugs/resumed-restore-hides-skipped.md): A resumed restore exited 0, and no run reported the records that it had not stored.
+- [retention-change-not-applied](bugs/retention-change-not-applied.md): `config set retention` succeeded although no group had applied it.
+- [retention-changes-share-version](bugs/retention-changes-share-version.md): After a change by a fast clock, two later changes got the same version.
+- [retention-guard-bypass](bugs/retention-guard-bypass.md): A restarted node that knew no group accepted a destructive retention.
+- [retention-lags-after-leader-change](bugs/retention-lags-after-leader-change.md): Each change of leader delayed expiry further.
+- [retention-setting-lost-on-full-disks](bugs/retention-setting-lost-on-full-disks.md): A retention that was set on full disks reverted at the restart.
+- [retirement-deletes-last-copy](bugs/retirement-deletes-last-copy.md): A returning node deleted the last copy of a range whose former group has retired (fixed).
+- [reverse-paging-repeats-records](bugs/reverse-paging-repeats-records.md): Paging as the manual said omitted records in reverse (fixed).
+- [rotated-addresses-fail-requests](bugs/rotated-addresses-fail-requests.md): Open clients timed out after all nodes had restarted at each other's addresses.
+- [route-check-skips-groups](bugs/route-check-skips-groups.md): A writer of several groups checked the members of only some.
+- [route-order](bugs/route-order.md): Key bounds over several routes omitted or included routes with `-`, `.` or a space (fixed).
+- [route-trim-selects-other-route](bugs/route-trim-selects-other-route.md): A route that ends in a no-break space selected another route.
+- [safe-stop-ends-leases](bugs/safe-stop-ends-leases.md): A stop that `safe-to-stop` approved ended the leases of the remaining nodes for good (fixed).
+- [safe-to-stop-ignores-cut-link](bugs/safe-to-stop-ignores-cut-link.md): `safe-to-stop` approved a leader whose followers could not reach each other.
+- [scan-parts-exceed-frame](bugs/scan-parts-exceed-frame.md): A scan's reply exceeded a frame if its parts had large versions or long bounds.
+- [scrubber-rate-divided](bugs/scrubber-rate-divided.md): The scrubber ran at a sixth of its rate if one group had a node's data.
+- [scrubber-skips-unreferenced-bytes](bugs/scrubber-skips-unreferenced-bytes.md): The scrubber missed damage that makes a snapshot fail.
+- [search-limit-hides-ownerless-keys](bugs/search-limit-hides-ownerless-keys.md): Keys without an owner raised no alert in a large file.
+- [searches-are-not-cancelled](bugs/searches-are-not-cancelled.md): Abandoned dashboard searches delayed later requests.
+- [second-recovery-reuses-generation](bugs/second-recovery-reuses-generation.md): A second forced recovery reused a generation, and `repair` then created a second owner.
+- [seed-name-first-address](bugs/seed-name-first-address.md): A name with several addresses never gets past a machine that is off.
+- [seed-spelling-blocks-failover](bugs/seed-spelling-blocks-failover.md): A client with correct seeds failed while one was down, if it spelled them differently.
+- [separator-count-overflow](bugs/separator-count-overflow.md): A value with thousands of separators overflowed a signed counter.
+- [shared-witness](bugs/shared-witness.md): Two copies of a data directory on one machine share a witness (fixed).
+- [sighup-ends-node](bugs/sighup-ends-node.md): SIGHUP ended a node, and systemd would not restart it.
+- [skip-invalid-hides-wrong-cluster](bugs/skip-invalid-hides-wrong-cluster.md): `import --skip-invalid` exited 0 with nothing stored if the cluster id was wrong.
+- [slow-chunked-upload-closed](bugs/slow-chunked-upload-closed.md): A chunked HTTP upload was cut off after 30 s despite progress (fixed).
+- [slow-client-clock-no-failover](bugs/slow-client-clock-no-failover.md): A client's wrong clock disabled the failover of its first write.
+- [slow-clock-at-init-delays-expiry](bugs/slow-clock-at-init-delays-expiry.md): One clock that is behind during `init --retention` delayed expiry.
+- [slow-group-takes-credits](bugs/slow-group-takes-credits.md): Batches for a slow group starved another group of the same leader.
+- [slow-http-download-truncated](bugs/slow-http-download-truncated.md): An HTTP response that was making progress was cut off after status 200 (fixed).
+- [slow-joiner-evicts-healthy-voters](bugs/slow-joiner-evicts-healthy-voters.md): Balancing replaced a healthy voter by a node with a slow disk.
+- [slow-link-reads-fail](bugs/slow-link-reads-fail.md): On a slow client link, duplicate requests made reads fail.
+- [slow-name-never-connects](bugs/slow-name-never-connects.md): A name with several addresses never connected if a connection took over 900 ms.
+- [slow-recovery-after-partition](bugs/slow-recovery-after-partition.md): A busy cluster failed writes for over 6 s after a partition had healed.
+- [slow-spare-blocks-rebuilds](bugs/slow-spare-blocks-rebuilds.md): One spare node with slow log syncs, or without room, blocked the rebuilds of a lost node.
+- [slow-syncs-depose-leader](bugs/slow-syncs-depose-leader.md): With three equally slow disks the leader resigned again and again.
+- [small-buckets-memory](bugs/small-buckets-memory.md): Bucket metadata was outside the memory budget.
+- [small-node-stalls-recovery](bugs/small-node-stalls-recovery.md): A forced recovery never finished if the added node had fewer threads than the survivor.
+- [small-node-with-threads-blocks-rebuilds](bugs/small-node-with-threads-blocks-rebuilds.md): A node with many event loops and little space blocked rebuilds that others had room for.
+- [snapshot-exceeds-frame](bugs/snapshot-exceeds-frame.md): A group whose checkpoint exceeded 32 MiB could never rebuild a replica.
+- [snapshot-open-timeout-slow-link](bugs/snapshot-open-timeout-slow-link.md): A replica was never rebuilt if its manifest took over a second to transfer.
+- [stale-download-error](bugs/stale-download-error.md): "The download failed" stayed on the dashboard.
+- [stale-replica-revives-group](bugs/stale-replica-revives-group.md): A long-replaced node revived its groups on two former members.
+- [stale-routes-replace-contacts](bugs/stale-routes-replace-contacts.md): In an outage, a client replaced its live contacts with departed nodes.
+- [status-hides-ownerless-ranges](bugs/status-hides-ownerless-ranges.md): `status` reported a healthy cluster while ranges had no owner.
+- [stop-token-ignored-before-binding](bugs/stop-token-ignored-before-binding.md): A stopped scan of a new client waited for its timeout.
+- [stopped-loop-keeps-read-budget](bugs/stopped-loop-keeps-read-budget.md): An event loop that was stopped but not closed held an `AsyncClient`'s read budget.
+- [stream-memory-dead-values](bugs/stream-memory-dead-values.md): `scan_stream` holds the blocks of overwritten values.
+- [stream-timeout-unspecified](bugs/stream-timeout-unspecified.md): Scans of the command line and HTTP outlasted their timeout.
+- [suspended-node-looks-healthy](bugs/suspended-node-looks-healthy.md): A node that had stopped its replicas passed for healthy, and blocked later rebuilds.
+- [test-ports-collide](bugs/test-ports-collide.md): Parallel tests could take each other's ports.
+- [thread-limit-abort](bugs/thread-limit-abort.md): A large scan aborts the application if a decode thread cannot start.
+- [three-nodes-scan-serially](bugs/three-nodes-scan-serially.md): On three nodes, a new client's scan of thousands of buckets timed out.
+- [three-of-four-wait-after-restart](bugs/three-of-four-wait-after-restart.md): With one machine of four off, a restart of the other three stopped all service.
+- [ticket-key-outlives-revocation](bugs/ticket-key-outlives-revocation.md): A revoked node's ticket key has effects beyond its three minutes (fixed).
+- [tied-seeds-wait-for-silent-one](bugs/tied-seeds-wait-for-silent-one.md): A new TLS client failed although two of its seeds agreed (fixed).
+- [time-of-day-bound](bugs/time-of-day-bound.md): `--since 06:00` with a future `--until` started today.
+- [time-range-read-as-offset](bugs/time-range-read-as-offset.md): `--since 06:00-09:00` selected everything from 15:00 UTC on (fixed).
+- [time-zone-memory-leak](bugs/time-zone-memory-leak.md): Each distinct `time_zone` of an HTTP scan stayed in memory.
+- [tls-abort-at-exit](bugs/tls-abort-at-exit.md): A global C++ client with TLS aborts at exit.
+- [tls-foreign-node-no-failover](bugs/tls-foreign-node-no-failover.md): With TLS, a foreign node at a dead leader's address fails an open writer for good.
+- [tls-fork-hang](bugs/tls-fork-hang.md): With TLS, a new client in a forked child sometimes hangs.
+- [tls-handshake-never-times-out](bugs/tls-handshake-never-times-out.md): With TLS, a node that hung and was then power-cycled stayed unreachable for two minutes.
+- [tls-zone-fails-scans](bugs/tls-zone-fails-scans.md): Two nodes of one zone with a wrong authority failed large scans.
+- [total-outage-no-critical-alert](bugs/total-outage-no-critical-alert.md): No critical alert fired while all nodes were down.
+- [truncated-pipe](bugs/truncated-pipe.md): Input that is cut inside a CSV row's last cell silently stored a wrong record (fixed).
+- [unavailable-range-blocks-others](bugs/unavailable-range-blocks-others.md): HTTP requests for an unavailable range stalled and failed those for healthy ranges.
+- [unbound-client-ignores-write-bound](bugs/unbound-client-ignores-write-bound.md): A client that had not reached its cluster held any amount of pending writes.
+- [unconfirmed-mark-stays-with-address](bugs/unconfirmed-mark-stays-with-address.md): A node that started without its volume counted as confirmed at another address.
+- [unconfirmed-retention-is-overridden](bugs/unconfirmed-retention-is-overridden.md): After a restart on full disks, a shorter period passed for a longer one.
+- [unequal-threads-no-rebuild](bugs/unequal-threads-no-rebuild.md): With very unequal `--threads`, a lost node's replicas are never rebuilt.
+- [unknown-column-in-large-result](bugs/unknown-column-in-large-result.md): A misspelled `--columns` name gave an empty column in a result over 64 MiB.
+- [unknown-kind-erases-range](bugs/unknown-kind-erases-range.md): A mutation of kind 3 in a batch erased a range.
+- [unreachable-seed-reads-as-overload](bugs/unreachable-seed-reads-as-overload.md): A write to an unreachable seed ended as `overloaded`.
+- [unreadable-disk-never-replaced](bugs/unreadable-disk-never-replaced.md): A replica that its own disk could not repair never moved to a spare node.
+- [untimed-keys-in-time-queries](bugs/untimed-keys-in-time-queries.md): A query by time selected keys that have no time.
+- [upgrade-full-disk](bugs/upgrade-full-disk.md): The first start after an upgrade from 0.4.0 failed on a full disk.
+- [uppercase-month-is-minutes](bugs/uppercase-month-is-minutes.md): `erase-range --until "6M ago"` meant six minutes.
+- [vector-subtraction-overflows](bugs/vector-subtraction-overflows.md): The AVX2 digit kernel had a signed overflow (fixed).
+- [verify-missing-report](bugs/verify-missing-report.md): `verify` crashed its node when a replica outside the route stood in for a silent member.
+- [waiting-node-stores-other-cluster](bugs/waiting-node-stores-other-cluster.md): A node whose `--join` named one cluster held replicas of another (fixed).
+- [wal-damage-no-alert](bugs/wal-damage-no-alert.md): Damage in the log was counted by no metric.
+- [wal-keeps-disk-full](bugs/wal-keeps-disk-full.md): Free log files kept a small disk full.
+- [wide-scans-fail-healthy-reads](bugs/wide-scans-fail-healthy-reads.md): Scans that span a lost and a healthy range made reads of the healthy one fail.
+- [wide-text-is-cut](bugs/wide-text-is-cut.md): The dashboard cut or collapsed cells without a sign.
+- [withheld-range-skips-retention-check](bugs/withheld-range-skips-retention-check.md): A retention deleted the records of a withheld range without `--accept-data-loss`.
+- [write-during-retention-check](bugs/write-during-retention-check.md): The check of a shorter retention missed concurrent writes.
+- [writer-misses-new-addresses](bugs/writer-misses-new-addresses.md): A busy writer never learns its followers' new addresses.
+- [yearless-date-erases-history](bugs/yearless-date-erases-history.md): The time of day of a date without a year was read as its year (fixed).
+- [zone-outage-blocks-spread](bugs/zone-outage-blocks-spread.md): No range moved or spread while one of three zones was down.

@@ -207,7 +207,7 @@ a handoff. The audit now logs the command's errors.
 | 10010 | 9a70eaa | `repair` never succeeded; the second finding. Its history could not be checked, since the listed ranges were not saved |
 | 11011, 11012 | 9a70eaa | Wrong answers; the first finding |
 | 12001-12006, 12009, 12011, 12012; 11011, 11012, 13001-13003 | 0d74aaa; 9354dc6 | No wrong answer in 2,787,709 operations, but see the mistakes below. 12011 and 12012 had the 7 s wait |
-| 11011, 11012, and eight of 14001-14010 | 40ecdda | No violation in 1,697,166 operations; see `docs/guarantees.md` |
+| 11011, 11012, and eight of 14001-14010 | 40ecdda | No violation in 1,697,166 operations; see `docs/reference/guarantees.md` |
 
 A seed does not fix the timing of real processes, so the last runs of 11011 and 11012 need not have removed
 the same nodes as the failed ones.
@@ -269,7 +269,7 @@ reproduced, and has no test.
 | 20013 | 4f8ad6d | Never healed; the first finding. No wrong answer in 207,130 operations, if any key may have rolled back once during the recovery: the listed ranges were not saved |
 | 20016 | 4f8ad6d | Healed only after a manual second `repair`; the same finding. No wrong answer in 244,946 operations |
 | 21013 | 2e2753b | Never healed; the same finding. Its history was not checked. The other runs in progress (21001, 21002, 21005, 21015) were stopped unchecked, to audit the fix |
-| 22001-22016 | e531b30 | No violation in 2,454,423 operations; see `docs/guarantees.md` |
+| 22001-22016 | e531b30 | No violation in 2,454,423 operations; see `docs/reference/guarantees.md` |
 
 ## Fifth audit: pushed IAMs, page handover and failover
 
@@ -391,7 +391,7 @@ them timed out in a second forced recovery, whose ranges stayed withheld while t
 
 ### Promises
 
-The five main promises are guarantees 1 to 5 of `docs/guarantees.md`, which names the rule for each of its 25. These were
+The five main promises are guarantees 1 to 5 of `docs/reference/guarantees.md`, which names the rule for each of its 25. These were
 new, or had no rule:
 
 | Promise | Source | Rule | Scenario |
@@ -718,7 +718,7 @@ The latter had 673 faults, among them 274 power losses on a FUSE file system tha
 
 **History.** The independent model-run check used an extension of the harness above, whose checker caught its 11 planted errors.
 Its 673 faults included 85 retention commands, 77 address changes, 38 damaged or missing files, 29 rolled-back or wiped disks, and 19 failing or full disks. It found
-[recovered-group-keeps-old-cutoff](bug-recovered-group-keeps-old-cutoff.md). It cannot see late expiry, or erasure by an outdated period during a recovery.
+[recovered-group-keeps-old-cutoff](bugs/recovered-group-keeps-old-cutoff.md). It cannot see late expiry, or erasure by an outdated period during a recovery.
 
 | Run of `tests/audit/run.sh` | Seed | Operations | Violations |
 |---|---|---|---|

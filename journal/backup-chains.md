@@ -3,7 +3,7 @@
 ## Problem
 
 A backup copied everything through one process into a local directory. With [change windows](change-windows.md), a backup can copy only what is new, in many processes.
-Those share nothing but the target, which may be S3: no lock, no rename, and no conditional write that every server has. [The manual](../docs/backups.md) has the result.
+Those share nothing but the target, which may be S3: no lock, no rename, and no conditional write that every server has. [The manual](../docs/guide/backups.md) has the result.
 
 ## No coordination
 

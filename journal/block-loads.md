@@ -41,7 +41,7 @@ the next. Its bounds span all that the first stream has yet to load, which would
 
 Compaction then writes at most 0.04 bytes per byte flushed, against 1.2 for the preload of 0.6.0.
 
-A handoff's delta carries blocks as they are, unless they [cross a bound of its range](bug-delta-block-escapes-compact.md). Unpacked, it would be four times as large, and a bucket that is being loaded could not move.
+A handoff's delta carries blocks as they are, unless they [cross a bound of its range](bugs/delta-block-escapes-compact.md). Unpacked, it would be four times as large, and a bucket that is being loaded could not move.
 
 ## Measurements
 

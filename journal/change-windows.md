@@ -4,7 +4,7 @@
 
 Records arrive late, and a key's time does not say when. A board that polled its route missed 810 of 1,200 records, and nothing could make an incremental backup.
 A second log of all writes would double the storage, and need its own splits, handoffs and expiry. So each record has a [commit time](commit-time-storage.md), and a window is a scan that omits older records.
-[The manual](../docs/changes.md) has the rules.
+[The manual](../docs/guide/changes.md) has the rules.
 
 ## When the clock is logged
 

@@ -12,7 +12,7 @@ The histories had no TLS, retention, backup or loss of unsynced data. Around a f
 
 **Seen and not fixed.**
 
-- During partitions of over 34 s, 12 command-line scans took up to 12.8 s and 4 HTTP scans up to 6.8 s, with a timeout of 5 s. Guarantee 24 allows that only if they count as streams, which it did not say ([since decided](bug-stream-timeout-unspecified.md)).
+- During partitions of over 34 s, 12 command-line scans took up to 12.8 s and 4 HTTP scans up to 6.8 s, with a timeout of 5 s. Guarantee 24 allows that only if they count as streams, which it did not say ([since decided](bugs/stream-timeout-unspecified.md)).
 - A range that waits for the dead nodes' leases often fails as `misdirected: no owner after 4 forwards`. Only `status` names the cause ([since fixed](unavailable-range-broadcasts.md)).
 
 ## Tests that depended on their schedule

@@ -38,6 +38,6 @@ a forced recovery refuses if a node has joined since, and a drain counts the rem
 
 ## Outcome
 
-The 530 simulation tests of commands and recovery passed unchanged. One known issue closed: [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md).
-The expectation that one classification would close more was wrong. [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md) and
-[retention-unconfirmed-in-outage](bug-retention-unconfirmed-in-outage.md) are limits of what the answering nodes can know, not differences between rules.
+The 530 simulation tests of commands and recovery passed unchanged. One known issue closed: [concurrent-drains-leave-two-nodes](bugs/concurrent-drains-leave-two-nodes.md).
+The expectation that one classification would close more was wrong. [plain-dead-needs-flag-after-restart](bugs/plain-dead-needs-flag-after-restart.md) and
+[retention-unconfirmed-in-outage](bugs/retention-unconfirmed-in-outage.md) are limits of what the answering nodes can know, not differences between rules.

@@ -75,7 +75,7 @@ Each column is one model-run run, and both ran at the same time. The second lack
 | `config set retention`: exit statuses; median | 4, 2, 2; 4.4 s | 0, 4, 0; 12.3 s |
 
 A further run of the last case succeeded three times, with a median of 8.3 s. The command needs four reports and six saves on a majority in sequence,
-and each report met another stalled node. We guessed that only fewer steps would help, which would need a new proof of [the order of versions](bug-delayed-retention-deletes.md). Polling the leaders sufficed.
+and each report met another stalled node. We guessed that only fewer steps would help, which would need a new proof of [the order of versions](bugs/delayed-retention-deletes.md). Polling the leaders sufficed.
 The changes were not measured one by one.
 
 `StallingClusterTest` checks the targets on 30 simulated nodes: `status` and a forced recovery while a new node pauses for 3 s every 700 ms, and retention while one pauses for 2.5 s every second.

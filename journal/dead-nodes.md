@@ -1,7 +1,7 @@
 # Dead nodes that return, and rollbacks during their removal
 
 The storage of the nomination, the preference for voters and the rejoining of former members below were later replaced: see
-[the old disk](bug-old-disk-repeats-forced-recovery.md), [the learner](bug-recovery-discards-newer-learner.md) and [the former members](bug-k4-survivor-names-no-dead-node.md).
+[the old disk](bugs/old-disk-repeats-forced-recovery.md), [the learner](bugs/recovery-discards-newer-learner.md) and [the former members](bugs/k4-survivor-names-no-dead-node.md).
 
 ## Problem
 

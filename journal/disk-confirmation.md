@@ -7,7 +7,7 @@ were unavailable, 68 of them with two intact replicas running. With a zone off, 
 machines that will be back in an hour.
 
 The rule itself is right: two survivors have the same files whether or not one of them is an old copy that lacks a write which only the absent member shares
-([b11](bug-b11-reboot-needs-flag.md)). The missing fact is known only to the operator, so `node confirm-disks` takes it from there, and checks what it can.
+([b11](bugs/b11-reboot-needs-flag.md)). The missing fact is known only to the operator, so `node confirm-disks` takes it from there, and checks what it can.
 
 ## How an authorized voter counts
 

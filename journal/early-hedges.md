@@ -103,7 +103,7 @@ Six simulated nodes pay 1 ms per frame, and one client sends 330 scans a second 
 Requests without a hedge token counted as failed after at most 625 ms, and were retried up to 3.5 times per scan. They now wait for half of the timeout while their group reports saturation.
 On eight schedules, 951 of 26,400 scans then failed instead of 3,437, on three schedules instead of four.
 
-[read-overload-sustains-itself](bug-read-overload-sustains-itself.md) has the other causes.
+[read-overload-sustains-itself](bugs/read-overload-sustains-itself.md) has the other causes.
 
 ## A rarely used connection
 

@@ -6,7 +6,7 @@ Each figure is one run of a development build of 0.5.0, without TLS unless state
 ## 450 servers
 
 `bench/run_fleet.py bench/fleet/scenarios/whole-load.toml`, at three quarters of the design's load: 225,000 unbatched inserts/s from 3,750 writers, and 1,500 scans/s.
-Neither 0.5.0 nor 0.6.0 has run on 600 servers, and this run also predates the current hedges and the [log exchange](../docs/replication.md#reads-while-the-leader-is-silent).
+Neither 0.5.0 nor 0.6.0 has run on 600 servers, and this run also predates the current hedges and the [log exchange](../docs/internals/replication.md#reads-while-the-leader-is-silent).
 One writer process crashed, so `any-route` had 99.4% of those inserts and `depots` 97.5%.
 
 | Measure | Target | `depots` | `any-route` |
@@ -92,5 +92,5 @@ On 60 servers, shortened. These runs also predate the current hedges. Each read 
 | With TLS: 92% busy | **535,397** inserts and **102** scans, all in the first 27 s | **1,438 / 1,438 / 2,137 / 2,179** |
 
 **A cold start of 5,000 writers with TLS saturated 60 one-core servers:** they opened 250,000 connections. The rules that
-[limit a client's new connections](../docs/addressing.md#contacts) have not run on a fleet, and in the fleet model such a start
+[limit a client's new connections](../docs/internals/addressing.md#contacts) have not run on a fleet, and in the fleet model such a start
 [still saturates 56 servers](home-node.md#still-open). TLS with spare capacity and data larger than memory have not run on a fleet either.

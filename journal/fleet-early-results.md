@@ -22,7 +22,7 @@ servers precede that fix.
 | Insert p99 | 15 ms | Missed: 7.5% failed. At 100 servers, 55 ms |
 | Pooled scan p99 over 10 s with a machine failing | 50 ms | Missed: 1.0 to 2.5 s. At 10 servers, 29 to 53 ms |
 | Server CPU per successful request, against 100 servers | 1.25x | The process: 301 against 268 µs, 1.12x. The whole machine: 1.35x |
-| Violated [guarantees](../docs/guarantees.md) | None | None found |
+| Violated [guarantees](../docs/reference/guarantees.md) | None | None found |
 
 ## Hardware and network
 
@@ -53,7 +53,7 @@ rpstore's own load causes. At 600 they omit 8 of the 64 probes, which did not fi
 ## Method
 
 Servers use the default settings, plain TCP and three zones. All start before `init`. Each client process
-runs one shard of the [parcel workload](../docs/benchmarking.md#several-machines), with unbatched inserts and a
+runs one shard of the [parcel workload](../docs/internals/benchmarking.md#several-machines), with unbatched inserts and a
 5 s timeout. `T0` is the current Unix time; `T1` and `T2` are some seconds ahead.
 
     rpstore server --data-dir DIR --listen 0.0.0.0:7400 --advertise ADDRESS --join SEEDS --zone ZONE --insecure

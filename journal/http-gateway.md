@@ -29,7 +29,7 @@ The codings alternated 15 times. Each cell is the median and the maximum in ms. 
 | Three columns | 2.8, 0.5, 0.6 MB | 17, 23 | 26, 32 | 35, 42 | 12, 14 | 21, 23 | 23, 26 |
 
 **So compression misses 50 ms for full results, and loses on a fast link.** By these times and sizes, it pays below about 500 Mbit/s for gzip on a one-core node, and below 1 to 2.5 Gbit/s otherwise.
-Browsers and many HTTP libraries ask for it unprompted. The server cannot know the link, and a loopback peer may be a proxy, so a gateway does what the caller asks. A node [spares nearby callers gzip](bug-gzip-slows-nearby-callers.md).
+Browsers and many HTTP libraries ask for it unprompted. The server cannot know the link, and a loopback peer may be a proxy, so a gateway does what the caller asks. A node [spares nearby callers gzip](bugs/gzip-slows-nearby-callers.md).
 
 - **zstd's negative levels** were rejected: `zstd -b` gave level -1 469 MB/s against 342 for level 1, but 62% more bytes.
 - **gzip in parallel.** Segments of 128 KiB are deflated independently and joined into one member. zstd stays one sequential frame.

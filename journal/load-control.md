@@ -4,7 +4,7 @@
 
 In 0.4.0 an overload created traffic. A leader refused writes once its oldest one was 400 ms old, after it had paid for receiving them.
 256 bulk loaders stopped one group of a 600-server fleet for two minutes, a node took 558 MB under `--memory-limit 256MiB`, and one import
-multiplied dispatchers' p99 by seven. [docs/load-control.md](../docs/load-control.md) describes the replacement.
+multiplied dispatchers' p99 by seven. [docs/internals/load-control.md](../docs/internals/load-control.md) describes the replacement.
 
 "Local" runs shared a 32-core machine with a load average of 30 to 80. "VMs" are one-core virtual machines. Figures are single runs unless listed.
 

@@ -1,7 +1,7 @@
 # The membership lease
 
 **Problem.** A forced recovery overrules a majority of a group. If the two dead members only were cut off, they went on acknowledging writes
-([k2](bug-k2-dead-nodes-keep-acknowledging.md)), and eight dead nodes with adjacent ids confirmed each other's restart ([k1](bug-k1-dead-nodes-revive-group.md)).
+([k2](bugs/k2-dead-nodes-keep-acknowledging.md)), and eight dead nodes with adjacent ids confirmed each other's restart ([k1](bugs/k1-dead-nodes-revive-group.md)).
 Inside the group nothing can tell such a pair from one whose third member has failed, so the evidence must come from other hosts, and must expire.
 
 ## Options
@@ -21,7 +21,7 @@ Renewals have their own message type, not `kCheckRemoval`. The polls of a restar
 
 ## Measurements
 
-The [fleet model](../docs/fleet-model.md) with `--tls`, one seed each, with and without `--no-membership-lease`. The share counts frames of type 86 among all frames.
+The [fleet model](../docs/internals/fleet-model.md) with `--tls`, one seed each, with and without `--no-membership-lease`. The share counts frames of type 86 among all frames.
 
 | Run | Failed requests, with and without | Refused for a lease | Share of frames | Accepted connections |
 |---|---|---|---|---|
@@ -51,7 +51,7 @@ The condition for turning the lease on by default was no failed request and unde
   and take the majority from the survivors of the second.
 - **`up` cannot add a host,** because every saved node seems up for a few seconds after a start. A host counts once a route names it.
 - **Hosts that join the dead side get leases from each other.** They would take over the dead pair's replicas and leaderships, and serve. So a node without a lease moves no replica and no range.
-  That [left the pair's last 30 s](bug-joined-hosts-outlive-dead-nodes.md), so a move also needs a renewal that followed the target's joining.
+  That [left the pair's last 30 s](bugs/joined-hosts-outlive-dead-nodes.md), so a move also needs a renewal that followed the target's joining.
 - **Drained hosts are switched off together,** before any renewal can drop them. They stop counting at once, like removed ones.
 - **Two members without a lease would pass the leadership back and forth,** under the operator's commands. The load samples therefore say who has none, and the balancer avoids those members too.
 - **A new cluster had no lease for its first 5 s, and then 30 s that no host had granted.** The tests on real processes showed it: their recoveries did not wait. The fourth host now counts within a second, with 5 s for the first renewal.

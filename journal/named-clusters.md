@@ -2,8 +2,8 @@
 
 ## Problem
 
-Three bugs had one cause: addresses do not identify a cluster. A client could bind to [another cluster](bug-released-address-binds-foreign-cluster.md), or
-[refuse its own](bug-moved-seed-blocks-new-clients.md), and `init` could [create a second one](bug-k9-second-init-on-wiped-seeds.md). Each has two runs with
+Three bugs had one cause: addresses do not identify a cluster. A client could bind to [another cluster](bugs/released-address-binds-foreign-cluster.md), or
+[refuse its own](bugs/moved-seed-blocks-new-clients.md), and `init` could [create a second one](bugs/k9-second-init-on-wiped-seeds.md). Each has two runs with
 equal messages and opposite right answers. `--cluster-id` excluded all three, but it was a second setting that nobody had to copy, and nodes had none.
 
 ## Options

@@ -23,7 +23,7 @@ The next table uses `full_load.py --nodes 8` with `FULL_INSERT_RATE` and `FULL_S
 |---|---|---|
 | Scan p99 of the largest class | 11.7 (15.4) ms | 12.9 (14.8) |
 | Server cores in use | 4.0 (4.1) | 4.0 (4.3) |
-| Insert p99, with [rounds](../docs/replication.md#batching) of up to 32 ms instead of 8 | 43 (45) ms | 19 (24) |
+| Insert p99, with [rounds](../docs/internals/replication.md#batching) of up to 32 ms instead of 8 | 43 (45) ms | 19 (24) |
 
 | Three nodes; CPU time is summed over them | Figure | Server CPU per record | 0.4.0 |
 |---|---|---|---|
@@ -104,7 +104,7 @@ cost a third more CPU time, and the load generator saturated.
 - The full load runs for 28 s, which gives over 1,100 samples in each class. The other steps last 6 s, and their largest class has
   71 and 193 samples. The data starts at 5 million records and fits in memory.
 - Each step has an unmeasured warm-up of 20 s, in whose first 14 s the insert rate rises from zero.
-- A busy node [batched inserts](../docs/replication.md#batching) for up to 12 ms. Beyond that, slow inserts
+- A busy node [batched inserts](../docs/internals/replication.md#batching) for up to 12 ms. Beyond that, slow inserts
   [wait for CPU time](whole-load-tail.md) in the generator or at a briefly saturated node: 99.9% are answered
   within 50 ms of being read, and 99.9% of the log's syncs take at most 20 ms.
 - The result needs all 32 cores. A node that loses 40% of its core to another process delays its inserts by 200-400 ms.
@@ -140,7 +140,7 @@ The rest is [syncs, parsing, deduplication and cache misses](insert-cpu.md).
     bench/peers/run.sh --records 1000000 --seconds 4    # nine minutes
 
 Three replicas with two cores each, and scans under 2,000 inserts/s. One run of all five systems.
-[Benchmarking](../docs/benchmarking.md#comparison-with-other-databases) gives their configurations. Each scan size has about 1,000
+[Benchmarking](../docs/internals/benchmarking.md#comparison-with-other-databases) gives their configurations. Each scan size has about 1,000
 samples, except MongoDB's largest (204) and etcd's (53 to 253).
 
 | Measure | rpstore | PostgreSQL 18, covering key | PostgreSQL 18 | MongoDB 8 | etcd 3.4 | Advantage over the best | Target | Result |

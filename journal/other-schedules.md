@@ -154,7 +154,7 @@ Failures of later builds, none of them a wrong answer, and none with an expected
 | `ZoneOfTheLeaderLosesPower`, offsets 1001 to 1300 | 1 failed | 0 |
 
 The second column's build also has other changes of 0.7.0, so an offset is another schedule there. The second row is too small a sample to show a gain.
-The evidence for that fix is the deterministic tests of [its cause](bug-owner-omits-siblings.md).
+The evidence for that fix is the deterministic tests of [its cause](bugs/owner-omits-siblings.md).
 
 **A change of leader restarted the silence.** In the four failures that we traced, the balancer transferred a leadership 3 to 5 s after the failure, just before the
 leader would have suspected the failed member.

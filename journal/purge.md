@@ -2,7 +2,7 @@
 
 ## Problem
 
-An operator who must delete a customer's data had no way to get it [out of the files](bug-erased-value-stays-in-log.md). `rpstore compact` promises that no file of any node has a value of the range that was erased or overwritten before it began.
+An operator who must delete a customer's data had no way to get it [out of the files](bugs/erased-value-stays-in-log.md). `rpstore compact` promises that no file of any node has a value of the range that was erased or overwritten before it began.
 
 ## Where such a value can be
 

@@ -1,6 +1,6 @@
 # Which of a client's read rules gain anything
 
-[Load control](../docs/load-control.md#a-clients-reads) counted 23 tuned constants for reads, without naming them. **The code had 33**: 6 for the budget, 21 for hedges
+[Load control](../docs/internals/load-control.md#a-clients-reads) counted 23 tuned constants for reads, without naming them. **The code had 33**: 6 for the budget, 21 for hedges
 and retries, and 6 for the choice of a replica. Ten were deleted, so the count is 23 again, and the page now names each. The aim of 40 for all of load control is still missed.
 
 ## Method

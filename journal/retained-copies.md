@@ -2,7 +2,7 @@
 
 **Problem.** Several known bugs ended with acknowledged writes that no command could read: a forced recovery truncated the log of a replica that it had missed,
 a dead node was told to empty its directory, and a jump of the retention cutoff was final. Where 0.6.0 did keep files (`retained-state-<id>`), nothing listed or read them, and purging
-a tombstone deleted them. No rule can prevent these cases, since [the survivor cannot tell](bug-recovery-misses-unknown-node.md) them from the ordinary one. So the aim became that such a write is late, not lost.
+a tombstone deleted them. No rule can prevent these cases, since [the survivor cannot tell](bugs/recovery-misses-unknown-node.md) them from the ordinary one. So the aim became that such a write is late, not lost.
 
 **Decision.** A replica hard-links its checkpoint's files into `retained/`, with its log, before anything discards records. `rpstore salvage` runs the real state machine over a copy
 without a cluster, and writes a backup. The directory is outside `groups/`, so 0.6.0 ignores it and a purge cannot reach it.
@@ -33,7 +33,7 @@ In one run on a shared 32-core machine, salvaging a killed node with 3,000,000 p
 ## Wrong guesses
 
 - The first layout took a copy without its description file for an unfinished one, and removed it at the next start. A file that an operator had moved would have cost the copy. It is now written and deleted under a temporary name.
-- A returning node's retired replica was freed once every key had an owner. That owner may be the result of a recovery that missed the replica, so the copy now stays if any node was declared dead. [Its own members](bug-recovery-drops-last-copy.md) were not enough.
+- A returning node's retired replica was freed once every key had an owner. That owner may be the result of a recovery that missed the replica, so the copy now stays if any node was declared dead. [Its own members](bugs/recovery-drops-last-copy.md) were not enough.
 - The first run of the runbook on real processes listed 12 copies for one stored key, most of empty groups. A replica that is known to store no range now retains nothing.
 - That run also stalled: the missed node brought a group that the survivor had never known, and which needed its own recovery. `status` says so, and the runbook now does.
 

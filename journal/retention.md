@@ -62,7 +62,7 @@ trusts and the checker had ignored. The limit now starts from the cutoff of the 
 
 To count the records that a change would expire, interpolating each table's minimum, median and maximum time was
 rejected on paper: ten old records among 1,000 new ones would be reported as 500. Each leader instead decodes up to
-32 MiB of the tables whose earliest key is old enough. That is exact for a small store. In a larger one, a [search](bug-load-fails-retention-check.md) decides whether any record would expire.
+32 MiB of the tables whose earliest key is old enough. That is exact for a small store. In a larger one, a [search](bugs/load-fails-retention-check.md) decides whether any record would expire.
 
 ## Twenty periods in the simulator
 

@@ -13,7 +13,7 @@ so a key that is only in the copy either never arrived or was erased later.
 
 - A key that the copy lacks is an erasure only if the copy owned its region, could read it, and had not expired it. A forced recovery can set `retention` to `none`
   while the cut-off minority goes on expiring; without the cutoff in the backup, `--overwrite` would erase those records from the live cluster.
-- A key that the base lacks is new only if the base owned and could read it. The first version inserted every such key, which [undid later erasures](bug-merge-undoes-later-erasures.md).
+- A key that the base lacks is new only if the base owned and could read it. The first version inserted every such key, which [undid later erasures](bugs/merge-undoes-later-erasures.md).
 - A put or an erasure is a read followed by a write, since there is no conditional write. It therefore needs `--overwrite` and stopped writers.
 - A copy that is older than the base would undo the writes between them, so it is refused by its log position.
 - The origin is in the last part, because the unreadable regions are known only at the end. The format version is unchanged: a salvaged backup is also a valid ordinary one.

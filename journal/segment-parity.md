@@ -3,8 +3,8 @@
 ## Problem
 
 A repair copies a whole replica, from a peer that is intact and whose state the damaged replica's log can bring up to date. Three bugs had no such peer:
-[former-member-deletes-intact-copy](bug-former-member-deletes-intact-copy.md), [two-damaged-blocks-never-heal](bug-two-damaged-blocks-never-heal.md) and
-[unrepairable-block-stops-writes](bug-unrepairable-block-stops-writes.md). One flipped bit on each replica was permanent. On three real processes of 0.6.0, a key in such a block was still unreadable after 60 s.
+[former-member-deletes-intact-copy](bugs/former-member-deletes-intact-copy.md), [two-damaged-blocks-never-heal](bugs/two-damaged-blocks-never-heal.md) and
+[unrepairable-block-stops-writes](bugs/unrepairable-block-stops-writes.md). One flipped bit on each replica was permanent. On three real processes of 0.6.0, a key in such a block was still unreadable after 60 s.
 
 ## Options
 
@@ -17,7 +17,7 @@ A repair copies a whole replica, from a peer that is intact and whose state the 
 
 ## Format
 
-[disk-format.md](../docs/disk-format.md#parity-section) has the layout. The first sketch was one XOR page per 64, followed by page checksums and a footer. Working through where damage can fall changed it four times:
+[disk-format.md](../docs/reference/disk-format.md#parity-section) has the layout. The first sketch was one XOR page per 64, followed by page checksums and a footer. Working through where damage can fall changed it four times:
 
 - **The last sector** held the footer, the checksums and the trailer, so its loss left an intact body that nothing could prove. The layout now follows from the file's size, and a digest *before* the parity is a second proof.
 - **Damage across the end of the body** hit a page together with its own parity. The parity is now rotated, so that every byte of both lies in the stripe of its file offset.

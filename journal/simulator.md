@@ -5,7 +5,7 @@
 The promises must hold under any interleaving of splits, handoffs, elections and faults. Real
 processes reach a few interleavings a minute and never the same one twice. So the real node and the
 real client run on a simulated runtime, a whole cluster in one thread, as a pure function of a seed.
-`docs/testing.md` lists what a seed draws and checks.
+`docs/internals/testing.md` lists what a seed draws and checks.
 
 ## Choices
 

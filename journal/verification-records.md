@@ -4,8 +4,8 @@
 
 A witness proves that a disk has not gone back since the witness was written. It cannot know of a run elsewhere. A copy of a data
 directory became verified and acknowledged a write with one member. The original then returned with its own intact witness, formed a
-quorum with the lagging third member, and the write was lost without a message ([k11](bug-k11-cloned-node-splits-group.md)). An old disk with a
-runtime directory that was renamed away and back is the same case ([k7](bug-k7-restored-witness.md)).
+quorum with the lagging third member, and the write was lost without a message ([k11](bugs/k11-cloned-node-splits-group.md)). An old disk with a
+runtime directory that was renamed away and back is the same case ([k7](bugs/k7-restored-witness.md)).
 
 We had argued that no rule could refuse this. That was wrong: the copy starts unverified, so its verification entry commits only on *both* other voters.
 The lagging member has that entry, and we had ignored it.
@@ -37,7 +37,7 @@ message. Each log keeps the latest one per member, and a receiver drops a messag
   one member would count the original and another the copy, and each could elect a leader in the same term.
 - **Divergence without a fence.** An append that contradicts a committed entry was ignored, since a deposed leader can send one. Such a leader cannot have *committed* that
   index, so an append whose commit index covers it proves a loss. The replica then retains its copy.
-- **A lock on the witness.** Two copies that [shared one](bug-shared-witness.md) had the same verification.
+- **A lock on the witness.** Two copies that [shared one](bugs/shared-witness.md) had the same verification.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A put that had ended as `outcome_unknown` could overwrite a later, acknowledged write ([expired-write-lands-after-pause](bug-expired-write-lands-after-pause.md)).
+A put that had ended as `outcome_unknown` could overwrite a later, acknowledged write ([expired-write-lands-after-pause](bugs/expired-write-lands-after-pause.md)).
 Nodes added up the waits that they could measure. None can measure a delay in the network, or a pause between its last check and its send.
 
 ## Options

@@ -9,7 +9,7 @@
  *
  * Checked: each entry that the survivor or the missed replica had stays in a replica, in a durable
  * copy, or in the pinned files of a pending one. The survivor does not restart while its base is
- * pending; docs/salvage.md states that limit.
+ * pending; docs/guide/salvage.md states that limit.
  *
  * mutant: NOMINEE_RETAINS_NO_BASE
  * mutant: FAILED_BASE_IS_DROPPED

@@ -18,7 +18,7 @@ enum class Comparison : std::uint8_t {
   kGreaterOrEqual,
 };
 
-// Compares a column of a record with constants. docs/queries.md has the rules for each type.
+// Compares a column of a record with constants. docs/guide/queries.md has the rules for each type.
 struct Condition {
   // "route", "time", "id", "key", "value", or a top-level member of a value that is a JSON object.
   // "value.NAME" always means the member NAME. A missing or null member matches no comparison.

@@ -12,7 +12,7 @@
 
 namespace rpstore {
 
-// A scan whose result is a table. docs/queries.md defines the columns and their types.
+// A scan whose result is a table. docs/guide/queries.md defines the columns and their types.
 struct QueryOptions {
   ScanOptions scan;  // The query sets `members` itself.
   // If empty, the parts of the key and every member of the values.

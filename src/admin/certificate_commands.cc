@@ -41,7 +41,7 @@ Status CheckMayRevoke(const Invocation& invocation, const std::string& certifica
   if (role == Role::kNode) {
     return {StatusCode::kInvalidArgument,
             "a certificate with the role node cannot be revoked; replace the authority instead, as "
-            "docs/security.md describes"};
+            "docs/guide/security.md describes"};
   }
   if (certificate_id == invocation.caller.certificate_id) {
     return {StatusCode::kInvalidArgument,

@@ -16,7 +16,7 @@ namespace rpstore {
 // three, know of no removal of this node. If they are only three and two others do not answer, one
 // of them must itself be confirmed. Any majority suffices if the other hosts are reachable and run
 // no server, since it is then not cut off from them. An operator's `node confirm-disks` overrides
-// all of this. See docs/replication.md.
+// all of this. See docs/internals/replication.md.
 class RestartConfirmer {
  public:
   // Must run before the first gossip exchange: a node that joins later may have joined only nodes

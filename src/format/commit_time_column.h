@@ -7,7 +7,7 @@
 
 // The commit times of one block's entries. They lie beside the block, because clients decode blocks
 // and ordinary scans need no times. An empty column means that all are 0. A column's checksum also
-// binds it to its block. See docs/disk-format.md. All functions are thread-safe.
+// binds it to its block. See docs/reference/disk-format.md. All functions are thread-safe.
 namespace rpstore {
 
 // `block` is the encoding of `entries`.

@@ -7,7 +7,7 @@
 #include "format/block_header.h"
 
 // The payload of the codecs kNone, kLz4 and kZstd: entry lengths, prefix-encoded keys and values,
-// as three sections that are compressed together. See docs/disk-format.md.
+// as three sections that are compressed together. See docs/reference/disk-format.md.
 namespace rpstore::format {
 
 std::string EncodeRowPayload(std::span<const Entry> entries, BlockCodec codec);

@@ -1,4 +1,4 @@
-// The copies that a replica retains before its records are discarded. See docs/salvage.md.
+// The copies that a replica retains before its records are discarded. See docs/guide/salvage.md.
 #include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 

@@ -11,7 +11,7 @@
 namespace rpstore::replication {
 
 // One replica's pending read barriers, and its answers to those of the other members.
-// docs/replication.md states the rule and why it is safe.
+// docs/internals/replication.md states the rule and why it is safe.
 class ReadBarriers {
  public:
   static constexpr std::size_t kMaxPendingBarriers = 8192;

@@ -39,7 +39,7 @@ enum class RepairEvent : std::uint8_t {
 };
 
 // The state machine of one replica's repair. Performs no I/O. A snapshot is no event, because it
-// replaces the replica and this object. See docs/replication.md.
+// replaces the replica and this object. See docs/internals/replication.md.
 class ReplicaRepair {
  public:
   // `was_damaged` is the flag of the checkpoint.

@@ -24,7 +24,7 @@ struct MembershipLeaseOptions {
 };
 
 // Keeps a node that was declared dead behind a partition from answering clients: renews this node's
-// lease, and grants those of others. See docs/membership.md. Confined to one event loop.
+// lease, and grants those of others. See docs/internals/membership.md. Confined to one event loop.
 class MembershipLease {
  public:
   // Reads the saved hosts, blocking.

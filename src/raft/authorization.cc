@@ -1,5 +1,5 @@
 // Quorums of voters that an operator has authorized after a reboot, and the durable mark that
-// excludes a replica from them. See docs/replication.md and spec/disk_confirmation.pml.
+// excludes a replica from them. See docs/internals/replication.md and spec/disk_confirmation.pml.
 #include <absl/algorithm/container.h>
 
 #include "base/error.h"

@@ -1,5 +1,5 @@
 // Followers commit the entries of a silent leader among themselves, so that reads of recent writes
-// need not wait for it. See docs/replication.md.
+// need not wait for it. See docs/internals/replication.md.
 //
 // This is safe because it only anticipates the leader: the relayed entries are an append that the
 // leader of this term could have sent, and the positions are acknowledgments that it would count.

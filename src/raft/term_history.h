@@ -9,7 +9,7 @@
 namespace rpstore::raft {
 
 // The terms of a log's entries, which it remembers beyond their compaction. It lets a replica that
-// receives no further entry notice that its group has lost one. See docs/replication.md.
+// receives no further entry notice that its group has lost one. See docs/internals/replication.md.
 class TermHistory {
  public:
   // Of the compacted entries.

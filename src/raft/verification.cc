@@ -1,5 +1,5 @@
 // Verification, and the records that let only the latest verified run of a member count. See
-// docs/replication.md and spec/verification_records.pml.
+// docs/internals/replication.md and spec/verification_records.pml.
 #include <algorithm>
 
 #include "base/planted_bug.h"

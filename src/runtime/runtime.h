@@ -31,7 +31,7 @@ enum class WorkClass : std::uint8_t {
   kQuery,       // Filters and projections, which yield the processor to other requests.
 };
 
-// The load of an event loop. See docs/load-control.md.
+// The load of an event loop. See docs/internals/load-control.md.
 struct LoadSignal {
   // The recent mean time from the kernel's receipt of a frame until the loop read it.
   Duration queue_delay{};

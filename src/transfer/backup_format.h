@@ -1,4 +1,4 @@
-// The files of a plain backup. See docs/backups.md.
+// The files of a plain backup. See docs/guide/backups.md.
 #pragma once
 
 #include <deque>

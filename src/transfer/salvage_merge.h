@@ -1,5 +1,5 @@
 // The three-way merge of a salvaged backup, its base and a running cluster. See
-// docs/salvage.md.
+// docs/guide/salvage.md.
 #pragma once
 
 #include <functional>

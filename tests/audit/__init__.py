@@ -1,1 +1,1 @@
-"""Checks docs/guarantees.md from outside, with no code from src/workload. See run.sh."""
+"""Checks docs/reference/guarantees.md from outside, with no code from src/workload. See run.sh."""

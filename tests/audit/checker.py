@@ -1,4 +1,4 @@
-"""Checks a history against docs/guarantees.md."""
+"""Checks a history against docs/reference/guarantees.md."""
 
 from bisect import bisect_left
 from collections import defaultdict

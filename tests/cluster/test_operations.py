@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md, on real processes."""
+"""The procedures of docs/guide/operations.md, on real processes."""
 
 import json
 from collections.abc import Callable

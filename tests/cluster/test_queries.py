@@ -238,7 +238,8 @@ def test_python_asyncio_runs_queries_concurrently(parcels, rpstore):
 
 
 def test_recipes_of_the_manual_work(parcels, rpstore):
-    page = (Path(__file__).parents[2] / "docs/queries.md").read_text().partition("## Recipes")[2]
+    page_path = Path(__file__).parents[2] / "docs/guide/queries.md"
+    page = page_path.read_text().partition("## Recipes")[2]
     recipes = {"rpstore": rpstore}
     exec("".join(re.findall(r"```python\n(.*?)```", page, re.DOTALL)), recipes)
     with rpstore.Client(parcels.seeds) as client:

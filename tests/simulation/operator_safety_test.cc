@@ -168,7 +168,7 @@ std::vector<std::string> RecordInputsOfSurvivor(bool has_successor) {
   return inputs;
 }
 
-// Checks the argument in journal/bug-recovery-misses-unknown-node.md.
+// Checks the argument in journal/bugs/recovery-misses-unknown-node.md.
 TEST(StoppedSuccessorTest, SurvivorReceivesTheSameFramesWhetherOrNotItWasReplaced) {
   const std::vector<std::string> inputs = RecordInputsOfSurvivor(/*has_successor=*/false);
   EXPECT_THAT(inputs, testing::Contains(HasSubstr("node-remove")));

@@ -1,4 +1,4 @@
-// The steps of docs/forced-recovery.md in clusters that are large or have former nodes.
+// The steps of docs/guide/forced-recovery.md in clusters that are large or have former nodes.
 
 #include <gmock/gmock.h>
 #include <prometheus/text_serializer.h>

@@ -6,7 +6,8 @@
 
 namespace rpstore::bucket {
 
-// The group's clock and its buckets' removals, which change windows read. See docs/changes.md.
+// The group's clock and its buckets' removals, which change windows read. See
+// docs/guide/changes.md.
 //
 // Invariant: the clock of a key's owner never decreases, also across handoffs, and a change gets
 // the clock's value as its commit time. The clock is 0 until a window needs it, so no window has

@@ -11,7 +11,7 @@
 
 namespace rpstore::client {
 
-// The content of ChangeOptions::cursor. See docs/changes.md for its format.
+// The content of ChangeOptions::cursor. See docs/guide/changes.md for its format.
 struct ChangeCursor {
   ClusterId cluster_id{};  // Zero until a node has answered.
   std::uint64_t selection_hash = 0;

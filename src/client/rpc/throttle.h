@@ -9,7 +9,7 @@
 namespace rpstore::client {
 
 // The credits that leaders have granted this client for large write requests to their groups. See
-// docs/load-control.md.
+// docs/internals/load-control.md.
 class Throttle {
  public:
   struct Demand {

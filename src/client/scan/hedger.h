@@ -23,7 +23,7 @@ struct PendingRequest {
 };
 
 // Decides which requests of one scan are overdue, and queues their segments for another replica.
-// Their replies are still accepted. See docs/scans.md.
+// Their replies are still accepted. See docs/internals/scans.md.
 class ScanHedger {
  public:
   // `timeout` is that of the scan.

@@ -13,7 +13,7 @@
 namespace rpstore::client {
 
 // The keys that a RouteSelection selects. Routes sort by name, but their keys sort by the name and
-// '/', so the keys of "R17-B" precede those of "R17". See journal/bug-route-order.md.
+// '/', so the keys of "R17-B" precede those of "R17". See journal/bugs/route-order.md.
 class RouteFilter {
  public:
   // Returns kInvalidArgument for an invalid route or time, or for bounds in the wrong order.

@@ -14,7 +14,7 @@ namespace rpstore::client {
 // The client's half of the leader reads of one request. The leader answers without asking its
 // followers, and the client asks them, at the same time, whether a later term has begun. One
 // confirmation per group is the read barrier's quorum, in one round trip instead of two. See
-// docs/replication.md.
+// docs/internals/replication.md.
 class TermCheck : public std::enable_shared_from_this<TermCheck> {
  public:
   static constexpr std::size_t kMaxRecipients = 64;

@@ -10,7 +10,7 @@
 // The payload of the codec kColumns. The encoder infers, for each block, a sequence of fields that
 // its keys share and one for each shape of value, and stores every field as a typed column. It
 // needs no schema and is lossless for any bytes: what has no structure is compressed as text. See
-// docs/disk-format.md and journal/block-layout.md.
+// docs/reference/disk-format.md and journal/block-layout.md.
 namespace rpstore::format {
 
 // With fewer rows the fields' descriptions cost more than the columns save.

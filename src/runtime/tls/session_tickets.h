@@ -16,7 +16,7 @@ struct ssl_session_st;
 namespace rpstore {
 
 // Session resumption with OpenSSL's stateless tickets. A client presents the ticket of one node to
-// all others, which share the keys. See docs/security.md and journal/tls-connections.md.
+// all others, which share the keys. See docs/guide/security.md and journal/tls-connections.md.
 // All functions require an OpenSslGuard.
 
 // Also the longest time for which a client offers a ticket, since a key's holder can pose as a node

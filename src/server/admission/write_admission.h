@@ -13,7 +13,7 @@ namespace rpstore {
 class BucketHost;
 
 // Decides which writes the leaders of one node execute, and tells their clients when and how much
-// to send next. See docs/load-control.md.
+// to send next. See docs/internals/load-control.md.
 class WriteAdmission {
  public:
   struct AdmittedWrite {

@@ -7,7 +7,7 @@
 #include "storage/partition/partition_map.h"
 
 // Finds the disk bytes of overwritten and erased records. Counts of entries cannot tell: a short
-// tombstone may hide a value of any size. See journal/bug-erased-large-values-keep-disk.md.
+// tombstone may hide a value of any size. See journal/bugs/erased-large-values-keep-disk.md.
 namespace rpstore::storage {
 
 // Returns the garbage of `table`, or nullptr unless it was measured with this clip and filter.

@@ -6,7 +6,7 @@
 #include <string_view>
 
 // The parity section, which lies between a segment file's tables (its body) and its trailer. See
-// docs/disk-format.md. Nothing here performs I/O.
+// docs/reference/disk-format.md. Nothing here performs I/O.
 namespace rpstore::storage {
 
 // The dimensions of a parity section, which follow from the size of the body alone. No stored field

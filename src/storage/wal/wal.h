@@ -38,7 +38,7 @@ struct WalRecovery {
 };
 
 // The write-ahead log that a node's groups share. Records are opaque. Confined to one event loop.
-// Destruction drops pending callbacks. docs/wal-format.md describes the files.
+// Destruction drops pending callbacks. docs/reference/wal-format.md describes the files.
 //
 // A group's checkpoint stores GetLastSequence() as of the instant that its state was captured. A
 // new group needs a durable checkpoint before its first Append.

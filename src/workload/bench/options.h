@@ -11,8 +11,9 @@ namespace rpstore::workload {
 
 inline constexpr double kMaxUnixSeconds = 4e9;
 
-// The options of `rpstore bench`; docs/benchmarking.md describes them. Rates and client counts are
-// totals over all shards. ResolveOptions derives the counts that are zero from the rates.
+// The options of `rpstore bench`; docs/internals/benchmarking.md describes them. Rates and client
+// counts are totals over all shards. ResolveOptions derives the counts that are zero from the
+// rates.
 struct BenchOptions {
   std::optional<std::uint64_t> seed;
   std::optional<std::string> route_prefix;

@@ -1,4 +1,4 @@
-// Runs the real node and client on a model of one-core servers. See docs/fleet-model.md.
+// Runs the real node and client on a model of one-core servers. See docs/internals/fleet-model.md.
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 

@@ -1,4 +1,4 @@
-// Runs randomized fault scenarios on the real node and client. See docs/testing.md.
+// Runs randomized fault scenarios on the real node and client. See docs/internals/testing.md.
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 #include <optional>

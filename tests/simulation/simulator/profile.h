@@ -4,7 +4,8 @@
 
 namespace rpstore {
 
-// The distribution from which a seed draws its faults and its workload. See docs/testing.md.
+// The distribution from which a seed draws its faults and its workload. See
+// docs/internals/testing.md.
 enum class SimulatorProfile : std::uint8_t {
   kMixed,
   kDataLoss,    // Mostly lost disks, lost quorums and changes of members.

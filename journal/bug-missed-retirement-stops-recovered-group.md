@@ -1,32 +1,0 @@
-# missed-retirement-stops-recovered-group: A node that a recovery missed retired a group that was serving (partly fixed)
-
-**Found by** an independent model-run test of retained copies, in the simulator.
-
-**Symptom.** A group retired while one of its members was down. A forced recovery started from that member, and [missed a node](bug-recovery-misses-unknown-node.md) that knew of the retirement.
-When that node returned, all three replicas of the recovered group were deleted, and its ranges had no owner. On real processes, three groups deleted themselves and `status` listed 35 unavailable ranges.
-
-**Cause.** A retirement had the highest version in gossip and the highest position in tombstones and probe replies, so it superseded every later generation.
-
-**Fix.** A retirement has the highest version, term and position of its own generation. Route versions and terms already begin with the generation, so no format has a new field: the existing comparisons let a later route
-replace the retirement, and a later snapshot replace the tombstone. A replica is deleted only if neither its log nor the source of its snapshot has an entry of a later generation.
-A survey, `repair` and the source of a handoff compare generations too. A replica that has applied its retirement deletes itself without gossip, which may have a later route.
-
-| Rejected idea | Objection |
-|---|---|
-| Only keep the replicas of a later generation | Gossip would accept no route of them |
-| Compare a replica's term | A nominee that never wins an election would stay for good |
-| Compare its commit position | After a restart that is the checkpoint's, which may predate the recovery |
-
-On real processes, five groups of the survivor had retired. After the missed node had returned, no range was unavailable, and a scan returned all 3,000 records.
-
-**What remains.** Two retirements cannot be told from one of the recovered group:
-
-- One from before `upgrade finalize`. 0.6.0 recognizes only the highest version and position, and no record of the generation is left afterwards.
-- One that followed an earlier recovery, if the later recovery missed that too. Both then chose the same generation.
-
-**Recovery.** Each replica retains a `retired` copy, which stays because the cluster has dead nodes. `repair` recreates the ranges, and `restore` of the salvaged copy refills them.
-
-**Peers.** TiKV's Online Unsafe Recovery excludes the case by its precondition: the operator must name all stores that cannot be recovered, and those must not restart (its page in the TiDB manual).
-
-**Tests.** `MissedRetirementTest`, `MembershipTest.RoutesAndRetirementsMergeByGeneration`, `RetainedCopyTest.RetirementOfAnEarlierGenerationDeletesNoReplica` and `spec/retirement.pml`.
-`RetirementBeforeUpgradeTest.RecoveredGroupKeepsServing` is the expected failure of the first remainder, and checks the recovery. The second has no test.

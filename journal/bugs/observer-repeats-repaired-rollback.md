@@ -1,0 +1,13 @@
+# observer-repeats-repaired-rollback: `node confirm-disks` refuses a replica that has caught up after a rollback (open)
+
+**Found by:** an independent model-run history check, four times in three runs. No write was lost and no read was wrong.
+
+**Symptom:** Node A started from an old disk while node B was off, and `confirm-disks` rightly refused it. B returned, A caught up, and `status` reported no
+unavailable or under-replicated group. Within 5 s of B's return all machines rebooted again. A then logged `the data directory is an old copy` once more, and `confirm-disks`
+left its groups waiting for their absent voter. The manual says that the refusal ends once the replica has caught up.
+
+**Cause:** B is an [observer](../../docs/internals/replication.md#disk-confirmation) of A, and still had the log position from before the rollback. It replaces that position on its disk
+only within two rounds, or 6 s, of its return. A does not record that it has already repaired this rollback, so the same position contradicts its next start too.
+In the fourth case no observer was off, and the machines rebooted a second after A had started. An observer that stays off until the second outage has this effect too, which `test_replica_that_has_caught_up_after_a_rollback_is_eligible` shows as an expected failure.
+
+**Workaround:** Start the absent voter. The groups then serve again with all their writes.
