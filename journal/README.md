@@ -10,6 +10,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [libraries](libraries.md): Which libraries are used, and the problems with them.
 - [transport](transport.md): The transport and the event loop: cost per message, priorities, TLS handshakes.
 - [tls-connections](tls-connections.md): Thousands of TLS clients that start at once, and session resumption across nodes.
+- [client-access](client-access.md): Certificate revocation, the role `insert-only`, and the busiest clients.
 - [event-loop-count](event-loop-count.md): `--threads` on three large machines, and its default.
 - [threads](threads.md): Several event loops in one process.
 - [allocator](allocator.md): The allocator, link options and the memory of idle nodes.

@@ -1,5 +1,7 @@
 // cert create-ca, issue, revoke and list-revoked.
 
+#include <fmt/format.h>
+
 #include <filesystem>
 
 #include "base/error.h"

@@ -57,6 +57,7 @@ TEST(ClientTrafficTest, RanksByRequestsAndBytesAmongThousandsOfConnections) {
   }
   connections[77].traffic.counter.AddReply(5'000'000);
   std::vector<ClientRanking::OpenConnection> open_connections;
+  open_connections.reserve(connections.size());
   for (const MockConnection& connection : connections)
     open_connections.push_back({&connection, &connection.traffic});
   const ClientRanking ranking;
