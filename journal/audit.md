@@ -747,3 +747,70 @@ Their 2.6 million operations had no late call, and the longest excess in the fir
 
 **The scripts of the 114 bugs that independent tests had reproduced on 0.5.0.** 103 passed unchanged: 45 of 53 losses, all 30 outages, and 28 of 31 promises.
 Six more losses and one promise passed with a set-up that follows the new rules or does not depend on timing. `k9-second-init-on-wiped-seeds`, `route-order`, `k17-silent-zone-fails-inserts` and `concurrent-drains-leave-two-nodes` failed, and are known issues.
+
+## What checks each guarantee
+
+The numbers are those of the [guarantees](../docs/reference/guarantees.md). A name in snake case is a rule of the audit's checker.
+
+| Guarantee | Checked by |
+|---|---|
+| 1 | `not_linearizable` after wipes and rollbacks; power loss in the simulator |
+| 2 | `not_linearizable`, `record_never_written`, `duplicate_or_unordered_key` |
+| 3 | `not_linearizable`; `spec/log_exchange.pml` |
+| 4 | The same rules, with 4 KiB buckets and with `--spread`; `rpstore verify` |
+| 5 | `answer_without_quorum`; `not_linearizable` in `kill-pair` and `pause-pair` |
+| 6 | `refused_write_stored`, with a full disk too |
+| 7 | `not_linearizable` |
+| 8 | `not_linearizable` |
+| 9 | `limit_exceeded`, `key_out_of_range`, `not_linearizable` |
+| 10 | `undocumented_status` |
+| 11 | Damaged WAL, segment and checkpoint files; `rpstore verify`; `tests/cluster/test_segment_damage.py` |
+| 12 | A restored backup, checked as a scan |
+| 13 | The cluster must heal after every scenario |
+| 14 | `failed_with_one_node_down`; the simulator's `one-failure` profile |
+| 15 | `retained_key_refused`, `expired_key_accepted` and `not_linearizable` in `retention`; `RetentionTest`, `RetentionChangeTest` |
+| 16 | `tests/cluster/test_tls.py` |
+| 17 | `ForcedRecoveryTest`; `spec/forced_recovery.pml`; the simulator; `force-stale` |
+| 18 | `not_linearizable` and `avoidable_loss` in `force-current`, `force-stale`, `lose-group` and `replace-disks`; the simulator's `quorum-loss` profile; `spec/nomination.pml`; `MissedSuccessorTest`; `spec/retained_copies.pml`; `MembershipLeaseTest`; `spec/membership_lease.pml` |
+| 19 | `upgrade`; `tests/cluster/test_format_compatibility.py`, `test_rolling_upgrade.py` |
+| 20 | `not_linearizable` with `--wide-records`; `tests/cluster/test_scan_errors.py` |
+| 21 | `backup`; `tests/cluster/test_backup*.py` |
+| 22 | `drain`; `tests/cluster/test_operations.py` |
+| 23 | `batch_out_of_order`, also in `import` and `import-outage`; `ClientWriteTest` |
+| 24 | `timeout_exceeded` |
+| 25 | `change-address`, `swap-addresses`, `foreign-seed`, `foreign-node` |
+| 26 | `late_write`; `WriteDeadlineTest`; the simulator; `rpstore check` |
+| 27 | `tests/cluster/test_cluster_identity.py`; `IsolatedEmptySeedsTest` |
+| 28 | `not_linearizable` for the audit's followers; the simulator; `spec/change_windows.pml` |
+
+## The scenarios of 0.7.0
+
+| Scenarios | Fault |
+|---|---|
+| `kill`, `stop`, `pause`, `reboot`, `wipe` | Of the leader of the busiest key. A reboot is SIGKILL and the loss of the witness |
+| `pause-leaders`, `isolate-leaders` | Of eight leaders in succession, while clients keep reading from them |
+| `kill-followers`, `pause-followers` | Of each follower in turn |
+| `kill-relay`, `pause-relay`, `isolate-relay` | Of the busiest write relay. They need `--hot-rate` |
+| `kill-quorum`, `pause-quorum`, `kill-all`, `reboot-all` | Of all nodes but the leader, or of all |
+| `kill-pair`, `pause-pair` | Of two replicas of the last keys for 7 s, so that wide scans fail midway |
+| `crash-loop` | Pairs of nodes fail again during recovery |
+| `partition`, `partition-one-way`, `cut-links` | Dropped packets between network namespaces |
+| `rollback`, `old-wal`, `old-checkpoint` | Two replicas acknowledge writes; one returns with an older disk or file while the other is paused |
+| `corrupt-wal`, `corrupt-segment`, `corrupt-checkpoint`, `corrupt-membership` | Half of one node's files are bit-flipped, partly zeroed, truncated or deleted. Unless it is a segment, a deleted file must fail the start, and is then replaced by an empty one |
+| `full-disk` | A follower's tmpfs has no free byte, and then the leader is killed |
+| `missing-files`, `unreadable-files` | The same follower as in `rollback` starts once with files of one kind moved away, or with mode 000 |
+| `missing-files-all`, `unreadable-files-all` | All nodes start like that, four times |
+| `missing-files-running`, `no-descriptors` | Three running replicas lose files for a while, or cannot open any |
+| `change-address`, `swap-addresses` | The leader restarts on another port, or at another node's address. Open and new clients must then succeed |
+| `foreign-seed`, `foreign-node` | A node of another cluster is a seed, or takes the address of the killed leader. That cluster must stay empty |
+| `retention` | Three periods and then `none`, with failing leaders and a drain, while clients write keys up to 40 days old |
+| `overload` | 64 bulk loaders write to nodes that share one CPU, and their leader fails |
+| `spread`, `restore-spread`, `gather` | Leaders fail while a tail is spread, receives a restore, or has its slots merged. They need `--placement balanced` and `--spread`, which also directs the other scenarios at the groups of a spread tail |
+| `backup` | A node is killed during a backup. Its restore loses the quorum, and is resumed with `--from-part` |
+| `import`, `import-outage` | During `import --overwrite` of 30,000 lines with repeated keys, the leader fails and the import must succeed; or two replicas pause for 7 s, and a failed import is repeated |
+| `drain` | A second `init`, and a drain of the leader |
+| `remove-dead` | One replica is lost while another reboots, and the operator declares it dead |
+| `force-current`, `force-stale` | Forced recovery from one current or outdated replica. The two removed nodes then restart where only clients reach them |
+| `lose-group` | The same for all three replicas, with `repair`. It needs `--nodes 6` |
+| `replace-disks` | All nodes restart, a group's three with empty disks. After `node remove --dead` and `repair`, the old disks return in the same way. It needs `--nodes 6` |
+| `upgrade` | With `--old-binary`: leaders of the old version are killed, paused and isolated, and it writes a backup. Then all nodes stop and start with the new one, while old clients keep sending |

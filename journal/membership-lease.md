@@ -21,7 +21,7 @@ Renewals have their own message type, not `kCheckRemoval`. The polls of a restar
 
 ## Measurements
 
-The [fleet model](../docs/internals/fleet-model.md) with `--tls`, one seed each, with and without `--no-membership-lease`. The share counts frames of type 86 among all frames.
+The [fleet model](../docs/internals/benchmarking.md#the-fleet-model) with `--tls`, one seed each, with and without `--no-membership-lease`. The share counts frames of type 86 among all frames.
 
 | Run | Failed requests, with and without | Refused for a lease | Share of frames | Accepted connections |
 |---|---|---|---|---|

@@ -16,7 +16,7 @@ would also accept older states from members, whose history is not checked as a f
 
 **Open:** Damage beyond the parity on both. That needs a repair of single key ranges between two damaged replicas at the same log index. Blocks cannot be exchanged, since replicas flush and compact independently.
 
-**Remedy:** No file with an intact copy is deleted, and `rpstore salvage` [recovers the range](../../docs/guide/operations.md#damage-that-no-replica-can-repair) from the replica that can read it.
+**Remedy:** No file with an intact copy is deleted, and `rpstore salvage` [recovers the range](../../docs/guide/damage.md#damage-that-no-replica-can-repair) from the replica that can read it.
 
 **Peers:** CockroachDB stops a node that finds a damaged table; repairing single replicas is its open issue 67568. TiKV's remedy for a range whose replicas are damaged is Online Unsafe
 Recovery, which its manual calls lossy.

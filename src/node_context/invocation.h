@@ -12,7 +12,7 @@ class Controller;
 
 namespace rpstore::admin {
 
-// One operator command in progress. Its callbacks share ownership of it. docs/guide/operations.md
+// One operator command in progress. Its callbacks share ownership of it. docs/reference/status.md
 // describes the arguments and results.
 struct Invocation {
   // Runs `task` after `delay`, unless the node is destroyed first.

@@ -31,7 +31,7 @@ struct RepairOutcome {
 };
 
 // Gives every key exactly one owner again, after a forced recovery has made a group forget a
-// handoff. docs/guide/forced-recovery.md lists the cases.
+// handoff. See docs/internals/recovery.md.
 void RepairOwnership(const InvocationPointer& invocation, RepairOptions options,
                      Callback<const RepairOutcome&> done);
 

@@ -1,4 +1,5 @@
-// Runs the real node and client on a model of one-core servers. See docs/internals/fleet-model.md.
+// Runs the real node and client on a model of one-core servers.
+// See docs/internals/benchmarking.md.
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 
