@@ -1,22 +1,26 @@
-# acknowledged-write-awaits-cut-link: A write waited for half of its timeout on a link that failed after TCP had acknowledged it (fixed)
+# acknowledged-write-awaits-cut-link: A write waited for half of any timeout on a link that failed after TCP had acknowledged it (fixed)
 
 **Found by:** an independent model-run review of the [relief of saturated groups](../saturated-groups.md). It was never released.
 
-**Symptom:** The link between a client and a healthy leader failed between a request and its reply. The client took another path after half of its timeout, instead of after about one attempt.
+**Symptom:** The link between a client and a healthy leader failed between a request and its reply. The client took another path after 2.5 s with the default timeout, and after 15 s with one of 30 s. The manual promised 750 ms.
+To reproduce it on real processes, stop the leader for 50 ms while a put arrives, and cut the link before it resumes.
 
 **Cause:** A client keeps waiting if a poll finds the leader active and TCP reports no retransmission. The polls go to other nodes, and an idle connection retransmits nothing.
-A relay relied on the same signal, and sends nothing while two batches are in flight, so by reading it could keep its clients for up to 5 s.
 
 **Why no simulation found it:** a simulated connection reports unacknowledged data whenever its link is cut, even if it has sent none. That is still so.
 
-**Fix:** `LinkProbe` pings the leader on the same connection once a reply is over 500 ms late, at doubling intervals. A ping is smaller than the resend that it replaces, and adds no log entry.
-Limiting the wait instead would bring back the duplicates that keep a saturated group saturated.
+**Fix:** The wait lasts at most 2.5 s, and the guarantees state that. With the default timeout nothing changes, and the write succeeds on its second path. Another write on the same connection reveals the cut sooner.
 
-Real processes with TLS: the leader is stopped for 50 ms while a put arrives, and its link to the client is cut before it resumes.
+## Rejected: a ping on the same connection
 
-| Timeout | Latency before, ms | After, ms |
+Clients and relays pinged a leader whose reply was over 500 ms late, at doubling intervals. The put then took 1.25 to 1.36 s with either timeout.
+But a ping costs a saturated leader two packets, and thousands of clients send one together. `HotRouteTest`, five schedules each:
+
+| | Without pings | With them |
 |---|---|---|
-| 5 s | 2,502 to 2,509 | 1,253 to 1,357 |
-| 30 s | 15,013 and 15,017 | 1,256 and 1,261 |
+| Slowest insert when 2,000 idle clients resume, s | 1.6 to 1.9 | 2.3 to 2.5 |
+| Failed inserts after three replicas were slowed for 3 s | 736; 8,151; 16; 161; 25 | 4,028; 9,680; 2,672; 5,853; 1,492 |
 
-**Tests:** `ClientWriteTest.WriteThatWaitsForAnActiveLeaderProbesItsLinkAtDoublingIntervals`, `RelayFormerLeaderTest.RelayProbesTheLinkToALeaderThatDoesNotReply`.
+## Remainder
+
+By reading, a relay has the same gap: with two acknowledged batches in flight it sends nothing, so it refuses further requests as `overloaded` until their timeout of 5 s. That was not reproduced.

@@ -20,6 +20,8 @@ constexpr Duration kLateSampleInterval = milliseconds(20);
 constexpr int kOwnDelaysPerRoundTrip = 4;
 constexpr Duration kMinOwnDelay = milliseconds(10);
 constexpr Duration kOwnDelayLifetime = std::chrono::seconds(1);
+// A link that fails after TCP has acknowledged a request looks like a slow recipient.
+constexpr Duration kMaxQueuedTime = milliseconds(2500);
 constexpr Duration kLossCheckInterval = milliseconds(100);  // Each check is a system call.
 
 // In case no relay can reach the leader, one in kRetriesPerBypass retries goes straight to it after
@@ -234,7 +236,7 @@ void GroupCaller::CheckLoss(Attempt& attempt, TimePoint now) const {
 
 bool GroupCaller::IsQueuedAtRecipient(const Attempt& attempt, TimePoint now) const {
   return attempt.target.id == working_recipient_ && working_recipient_time_ > attempt.send_time &&
-         now < attempt.send_time + context_.timeout / 2 &&
+         now < attempt.send_time + std::min<Duration>(context_.timeout / 2, kMaxQueuedTime) &&
          !context_.transport->IsUnacknowledgedSince(attempt.target, now);
 }
 
@@ -246,13 +248,9 @@ bool GroupCaller::CheckTimeout(Attempt& attempt, TimePoint now) {
   const bool is_lost_forward =
       group_ == GroupId{} && shared_.last_prompt_send_time >= GetStallTime(attempt);
   // The replies may have become slower since the attempt got its timeout.
-  if (now >= GetStallTime(attempt)) {
-    const bool is_queued = IsQueuedAtRecipient(attempt, now);
-    if (!is_queued && (is_lost_forward || TryAdmitResend(now))) return true;
-    // The link to a relay carries the look-ups.
-    if (is_queued && !attempt.is_relayed)
-      link_probe_.SendIfDue(context_.runtime, *context_.transport, attempt.target,
-                            attempt.send_time);
+  if (now >= GetStallTime(attempt) && !IsQueuedAtRecipient(attempt, now) &&
+      (is_lost_forward || TryAdmitResend(now))) {
+    return true;
   }
   context_.runtime.HitProbe("client.write_timeout_extended");
   attempt.timeout = now - attempt.send_time + GetExpectedLatency();

@@ -5,7 +5,6 @@
 #include "client/rpc/leader_resolver.h"
 #include "client/rpc/relay_table.h"
 #include "client/rpc/request_slots.h"
-#include "protocol/link_probe.h"
 
 namespace rpstore::client {
 
@@ -121,7 +120,6 @@ class GroupCaller {
   // The last recipient that a look-up has shown to be working, and when.
   NodeId working_recipient_{};
   TimePoint working_recipient_time_;
-  LinkProbe link_probe_;
   // A success resets the rest.
   RetryState retry_;
   Status last_error_;

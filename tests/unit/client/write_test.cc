@@ -224,16 +224,14 @@ TEST(ClientWriteTest, WriteIsResentWithinHalfOfItsTimeoutOnlyIfNoPollFindsTheLea
   }
 }
 
-TEST(ClientWriteTest, WriteThatWaitsForAnActiveLeaderProbesItsLinkAtDoublingIntervals) {
+TEST(ClientWriteTest, LongTimeoutDoesNotDelayTheResendToAnActiveLeaderWhoseReplyIsLost) {
   MockCluster cluster(/*seed=*/1, {.timeout = std::chrono::seconds(30)});
   ASSERT_TRUE(cluster.Put("a", "0").ok());
   cluster.is_leader_active = true;
-  ScriptWrites(cluster, {{.delay = milliseconds(700)}, {.delay = milliseconds(11'000)}});
+  ScriptWrites(cluster, {{.drop_reply = true}, {}});
+  const TimePoint start_time = cluster.world.Now();
   EXPECT_TRUE(cluster.Put("a", "1").ok());
-  EXPECT_EQ(cluster.world.GetProbeCount("transport.link_probed"), 0);
-  cluster.world.RunFor(std::chrono::seconds(10));
-  EXPECT_TRUE(cluster.Put("a", "2").ok());
-  EXPECT_EQ(cluster.world.GetProbeCount("transport.link_probed"), 4);
+  EXPECT_LT(cluster.world.Now() - start_time, milliseconds(3000));
 }
 
 TEST(ClientWriteTest, RetryBudgetBoundsTheLoadOnAnOverloadedLeader) {
