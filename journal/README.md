@@ -203,13 +203,12 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k9-second-init-on-wiped-seeds](bugs/k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (partly fixed).
 - [large-batch-delays-others](bugs/large-batch-delays-others.md): A large HTTP batch for an unavailable range delays other large requests (open).
 - [lost-founder-leaves-stuck-group](bugs/lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
-- [lost-interval-hides-erasure](bugs/lost-interval-hides-erasure.md): A backup chain misses an erasure that follows a repair.
+- [lost-interval-hides-erasure](bugs/lost-interval-hides-erasure.md): A backup chain misses an erasure that follows a repair (open).
 - [lost-range-blocks-healthy-writes](bugs/lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
 - [missed-retirement-stops-recovered-group](bugs/missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
 - [observer-repeats-repaired-rollback](bugs/observer-repeats-repaired-rollback.md): `node confirm-disks` refuses a replica that has caught up after a rollback (open).
 - [plain-dead-needs-flag-after-restart](bugs/plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
 - [python-call-ignores-sigint](bugs/python-call-ignores-sigint.md): Ctrl-C does not end a blocked Python call before its timeout (open).
-- [read-overload-sustains-itself](bugs/read-overload-sustains-itself.md): An open-loop read overload outlasts the handoffs that relieve it.
 - [recovered-group-keeps-old-cutoff](bugs/recovered-group-keeps-old-cutoff.md): A recovered group briefly refuses old keys although retention is none (open).
 - [recovery-misses-unknown-node](bugs/recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
 - [released-address-binds-foreign-cluster](bugs/released-address-binds-foreign-cluster.md): One foreign seed wins if another seed has the address of its stopped node (partly fixed).
@@ -230,6 +229,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [abandoned-reads-refuse-others](bugs/abandoned-reads-refuse-others.md): 4,096 abandoned scans refused every HTTP request.
 - [abandoned-scans-block-healthz](bugs/abandoned-scans-block-healthz.md): Requests of disconnected clients keep their connection slots.
 - [abandoned-writes-block-healthz](bugs/abandoned-writes-block-healthz.md): Writes whose callers had disconnected kept their HTTP connection slots.
+- [acknowledged-write-awaits-cut-link](bugs/acknowledged-write-awaits-cut-link.md): A write waited for half of any timeout on a link that failed after TCP had acknowledged it (fixed).
 - [adopted-learner-shares-process](bugs/adopted-learner-shares-process.md): A sole survivor promoted a learner in its own process, which then acknowledged writes alone.
 - [announced-frames-close-others](bugs/announced-frames-close-others.md): Four bytes from one client closed the connections of others.
 - [async-cancel-descriptors](bugs/async-cancel-descriptors.md): Each cancelled asyncio call keeps a file descriptor until its timeout.
@@ -248,6 +248,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [broken-link-withholds-ranges](bugs/broken-link-withholds-ranges.md): One broken link kept a recovered group's ranges withheld (fixed).
 - [burst-deposes-leader](bugs/burst-deposes-leader.md): A burst of client packets that outlasted the election timeout deposed a working leader.
 - [busy-client-keeps-removed-contacts](bugs/busy-client-keeps-removed-contacts.md): After all machines were replaced, an open client had one live contact.
+- [changes-cursor-passes-lost-output](bugs/changes-cursor-passes-lost-output.md): `rpstore changes` saved its cursor past lines that no consumer could get (fixed).
 - [clock-fetch-reads-as-overload](bugs/clock-fetch-reads-as-overload.md): A first put that ran out of time blamed an overload (fixed).
 - [closed-loop-keeps-read-budget](bugs/closed-loop-keeps-read-budget.md): An `AsyncClient` refused all reads after an event loop closed with an unfinished one.
 - [closed-nominee-stalls-recovery](bugs/closed-nominee-stalls-recovery.md): A forced recovery exited with 0 although its closed nominee could not bring the other survivor up to date.
@@ -279,6 +280,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [default-id-merges-rows](bugs/default-id-merges-rows.md): An import merged different rows, and counted each as a record (fixed).
 - [delayed-retention-deletes](bugs/delayed-retention-deletes.md): A paused node applied an expired `config set retention` over a later one.
 - [deleted-lock-corrupts-wal](bugs/deleted-lock-corrupts-wal.md): After `lock` was deleted, a second process overwrote the live log.
+- [delta-block-escapes-compact](bugs/delta-block-escapes-compact.md): A handoff could carry an erased value past `compact` (fixed).
 - [denied-batch-holds-credits](bugs/denied-batch-holds-credits.md): Forbidden batches held the credits of authorized clients.
 - [disk-alert-after-refusals](bugs/disk-alert-after-refusals.md): `RpstoreDiskFillsSoon` stays silent while a slowly filling disk stops all writes.
 - [distant-client-keeps-dropped-connections](bugs/distant-client-keeps-dropped-connections.md): A distant TLS client failed after a firewall had forgotten its connections (fixed).
@@ -313,6 +315,8 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [frozen-delta-blocks-writes](bugs/frozen-delta-blocks-writes.md): A handoff to a slow target refused writes for many seconds.
 - [full-btrfs-no-restart](bugs/full-btrfs-no-restart.md): A node could not restart on a full copy-on-write file system.
 - [full-log-aborts](bugs/full-log-aborts.md): Commands aborted, or exited 0 with no output, on a full disk.
+- [gateway-exceeds-memory-limit](bugs/gateway-exceeds-memory-limit.md): A gateway kept freed memory beyond its limit (fixed).
+- [gzip-slows-nearby-callers](bugs/gzip-slows-nearby-callers.md): Unchanged HTTP programs became five times slower (fixed).
 - [half-closed-writer-evicted](bugs/half-closed-writer-evicted.md): At the connection limit, a half-closed writer lost its response.
 - [half-joined-node-blocks-recovery](bugs/half-joined-node-blocks-recovery.md): A node that refused to join kept recovered ranges withheld.
 - [handoff-exceeds-frame](bugs/handoff-exceeds-frame.md): A range of many buckets with long keys could not be handed off.
@@ -378,6 +382,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [link-changes-its-day](bugs/link-changes-its-day.md): A dashboard link to 06:00-09:00 showed another day after midnight.
 - [list-only-removes-node](bugs/list-only-removes-node.md): `node-remove` with `list_only` drained and removed the node.
 - [load-fails-retention-check](bugs/load-fails-retention-check.md): Under write load, a retention that expired nothing was refused.
+- [loaded-bucket-is-not-listed-as-busy](bugs/loaded-bucket-is-not-listed-as-busy.md): The busiest ranges omitted buckets that received only blocks (fixed).
 - [local-start-joins-other-cluster](bugs/local-start-joins-other-cluster.md): A failed `local start` joined the cluster that held its ports.
 - [local-stop-counts-logs](bugs/local-stop-counts-logs.md): `local stop` left nodes running if a log file had been deleted.
 - [logged-retention-overrides-later](bugs/logged-retention-overrides-later.md): A change that only the logs had overrode a later, acknowledged retention.
@@ -430,6 +435,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [python-tls-crash-at-exit](bugs/python-tls-crash-at-exit.md): A Python program with an active TLS client could crash at exit (fixed).
 - [queued-upload-lands-late](bugs/queued-upload-lands-late.md): A write that waited for HTTP memory ran long after its caller had closed.
 - [range-alert-silent-after-restart](bugs/range-alert-silent-after-restart.md): `RpstoreRangeUnavailable` stayed silent after a restart of all nodes.
+- [read-overload-sustains-itself](bugs/read-overload-sustains-itself.md): An open-loop read overload outlasts the handoffs that relieve it.
 - [read-position-misses-refused-range](bugs/read-position-misses-refused-range.md): A read position did not cover the refused part of a scattered range (fixed).
 - [reads-exceed-memory-limit](bugs/reads-exceed-memory-limit.md): HTTP reads of values that expand in JSON exceeded `--memory-limit`.
 - [reads-stall-on-removed-nodes](bugs/reads-stall-on-removed-nodes.md): Reads time out in a healthy cluster when the cached replicas are gone.
@@ -518,6 +524,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [stopped-loop-keeps-read-budget](bugs/stopped-loop-keeps-read-budget.md): An event loop that was stopped but not closed held an `AsyncClient`'s read budget.
 - [stream-memory-dead-values](bugs/stream-memory-dead-values.md): `scan_stream` holds the blocks of overwritten values.
 - [stream-timeout-unspecified](bugs/stream-timeout-unspecified.md): Scans of the command line and HTTP outlasted their timeout.
+- [surrogate-hides-record](bugs/surrogate-hides-record.md): A filter omitted records with half an emoji in any member (fixed).
 - [suspended-node-looks-healthy](bugs/suspended-node-looks-healthy.md): A node that had stopped its replicas passed for healthy, and blocked later rebuilds.
 - [test-ports-collide](bugs/test-ports-collide.md): Parallel tests could take each other's ports.
 - [thread-limit-abort](bugs/thread-limit-abort.md): A large scan aborts the application if a decode thread cannot start.
