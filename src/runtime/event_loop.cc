@@ -27,6 +27,9 @@ namespace {
 // At nice 5 a background thread gets a quarter of a contended core: it yields to requests, but
 // flushes cannot starve.
 constexpr int kBackgroundNiceIncrement = 5;
+// Nodes that start together would otherwise do their periodic work at the same time for good, and a
+// hedged read would find every replica busy. See journal/synchronized-stalls.md.
+constexpr Duration kMinPeriodWithRandomPhase = std::chrono::seconds(1);
 
 std::mt19937_64 CreateSeededGenerator() {
   std::random_device device;
@@ -95,7 +98,9 @@ class AsioEventLoop final : public EventLoop {
 
   std::unique_ptr<Timer> ScheduleRepeating(Duration period, Task task) override {
     RP_CHECK(period > Duration::zero());
-    return reactor_.StartTimer(period, period, std::move(task));
+    const Duration first_delay =
+        period < kMinPeriodWithRandomPhase ? period : period - Duration(random_() % period.count());
+    return reactor_.StartTimer(first_delay, period, std::move(task));
   }
 
   void RunBlocking(WorkClass work_class, Task work, Task done) override {

@@ -59,7 +59,7 @@ class Runtime {
   // This is the batching point. A deferred task may defer another into the same iteration.
   virtual void Defer(Task task) = 0;
   [[nodiscard]] virtual std::unique_ptr<Timer> Schedule(Duration delay, Task task) = 0;
-  // Runs `task` every `period`, first after one period. Missed periods are skipped.
+  // Runs `task` every `period`, first after at most one period. Missed periods are skipped.
   [[nodiscard]] virtual std::unique_ptr<Timer> ScheduleRepeating(Duration period, Task task) = 0;
 
   // Runs `work` on a worker thread, then `done` on the loop. `work` must own what it accesses.

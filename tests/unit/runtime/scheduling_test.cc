@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <numeric>
 #include <thread>
 
@@ -92,6 +93,21 @@ TEST(EventLoopTest, StopRunsTasksPostedEarlierByOtherThreads) {
   });
   loop->Run();
   EXPECT_EQ(task_count, 1000);
+}
+
+TEST(EventLoopTest, RepeatingTimersWithALongPeriodHaveRandomPhases) {
+  constexpr std::size_t kTimerCount = 20;
+  const auto loop = EventLoop::Create({}).value();
+  std::vector<std::unique_ptr<Timer>> timers(kTimerCount);
+  std::vector<std::size_t> fired_indexes;
+  for (std::size_t index = 0; index < kTimerCount; ++index) {
+    timers[index] = loop->ScheduleRepeating(std::chrono::seconds(1), [&, index] {
+      fired_indexes.push_back(index);
+      timers[index] = nullptr;
+    });
+  }
+  ASSERT_TRUE(RunLoopUntil(*loop, [&] { return fired_indexes.size() == kTimerCount; }));
+  EXPECT_FALSE(std::ranges::is_sorted(fired_indexes));
 }
 
 TEST(EventLoopTest, DestructionReleasesTasksThatOwnTimers) {
