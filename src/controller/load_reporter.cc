@@ -41,15 +41,20 @@ void LoadReporter::ReportLoad() {
   load.has_disk_fault = !context_.groups.DescribeDiskFault().empty();
   load.bucket_budget_bytes = context_.buckets.GetBucketMemory().budget_bytes();
   load.bucket_memory_bytes = context_.buckets.GetBucketMemory().used_bytes();
-  std::set<NodeId> leaders;
+  const bool refreshes = ++report_count_ % kReportsPerRefresh == 0;
+  std::set<NodeId> recipients;
   for (BucketGroup* group : context_.buckets.groups()) {
     load.disk_bytes += group->GetDiskBytes();
     load.data_bytes += group->EstimateBytes(KeyRange::All());
     ++load.group_count;
     if (group->replica().IsLeader()) ++load.leader_count;
-    leaders.insert(group->replica().GetRoute().leader);
+    const GroupRoute route = group->replica().GetRoute();
+    recipients.insert(route.leader);
+    // This keeps the connections between followers open. They are otherwise unused until a read
+    // needs them because the leader stalls, and that read would wait for a handshake.
+    if (!refreshes || !delay_timer_ || group->replica().IsLeader()) continue;
+    for (const Peer& member : route.members) recipients.insert(member.id);
   }
-  const bool refreshes = ++report_count_ % kReportsPerRefresh == 0;
   if (refreshes) MeasureDiskSpace();
   Membership& membership = context_.membership;
   // Without requests, neither the stalls are measured nor does an election cost anything.
@@ -62,9 +67,9 @@ void LoadReporter::ReportLoad() {
   if (load == membership.self().load && !refreshes && !is_full) return;
   load.disk_headroom_bytes = context_.buckets.GetDiskHeadroom();
   membership.PublishLoad(load);
-  leaders.erase(context_.GetSelfId());
-  for (const NodeId leader : leaders) {
-    const auto node = membership.nodes().find(leader);
+  recipients.erase(context_.GetSelfId());
+  for (const NodeId recipient : recipients) {
+    const auto node = membership.nodes().find(recipient);
     if (node != membership.nodes().end()) membership.SendLoad(node->second.peer);
   }
 }

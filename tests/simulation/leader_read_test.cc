@@ -6,7 +6,7 @@
 #include <random>
 
 #include "routing/wire_conversion.h"
-#include "simulation/harness/sim_cluster.h"
+#include "simulation/harness/route_load.h"
 
 namespace rpstore {
 namespace {
@@ -184,6 +184,22 @@ TEST(LeaderReadCopyTest, ConfirmationOfASupersededFollowerIsDiscarded) {
 }
 
 // Placement soon moves a bucket that is being read, so each pause starts from the same state.
+// A read needs that connection as soon as the leader stalls.
+TEST(FollowerConnectionTest, LoadedFollowersStayConnectedToEachOther) {
+  SimCluster cluster({.seed = 3, .node_count = 30, .settings = {}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(seconds(20));
+  RouteLoad load(cluster, /*inserts_per_second=*/20, /*route_count=*/1);
+  cluster.world().RunFor(seconds(80));
+  const std::vector<std::size_t> replicas = cluster.FindReplicaNodes("R0/");
+  ASSERT_EQ(replicas.size(), 3);
+  for (const std::size_t rank : {1, 2}) {
+    const Peer other = cluster.node(replicas[3 - rank])->context().membership.self().peer;
+    EXPECT_TRUE(cluster.node(replicas[rank])->context().transport.GetHandshakeTime(other)) << rank;
+  }
+  load.Stop();
+}
+
 TEST(LeaderReadPauseTest, EachPausedReplicaCostsAtMostOneHedge) {
   std::uint64_t total_hedge_count = 0;
   for (std::size_t replica_index = 0; replica_index < 3; ++replica_index) {
