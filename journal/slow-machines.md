@@ -138,3 +138,10 @@ The gains above are measured only in the model.
 
 `ScanOperation::Advance` visited all segments, and then up to 2,048 of them again. `ScanWindow` now keeps the window's totals and an index of the segments that need work.
 Simulator seed 30005257 took 47 s of CPU time before and 30 s after, in one run each. The change also alters the seed's schedule.
+
+A step still offered every queued segment of the window to the planner. With many small buckets, most are stripes that wait for a replica, and each cost a look-up in the image and a choice of replicas after every reply.
+The walk now ends after a number of waiting segments that grows with the pending requests, so a wide scan still reaches idle groups. Received segments have an index of their own.
+A cold `scan --count` of 75,000 buckets with incompressible values (six nodes, `scatter`) took 5.6, 10.7 and 7.3 s of client CPU time before, and 3.9, 5.2 and 5.3 s in the same three runs after.
+
+Wrong guess: that the transfer window was the limit. With 41,000 buckets of compressible or erased values, the scan took under 1.1 s before the change.
+Open: most of these scans send 23,000 to 36,000 requests, over half of which bring an image adjustment. One that sent 4,700 took 1.2 s.

@@ -47,6 +47,25 @@ void ScanCoverage::UpdateSegment(const ScanSegment& segment,
   window_.AddSegment(segment);
 }
 
+ScanCoverage::SegmentList ScanCoverage::PlanReadySegments(
+    ScanWindow::Predicate fits, absl::FunctionRef<std::size_t(const ScanSegment&)> plan) {
+  // Enough to pass the waiting stripes of each busy group, and reach those of an idle one.
+  constexpr std::size_t kMinWaitingSegments = 64;
+  constexpr std::size_t kWaitingSegmentsPerRequest = 8;
+  std::size_t waiting_count = 0;
+  std::size_t max_waiting_count = kMinWaitingSegments;
+  const ScanSegment* segment = nullptr;
+  while ((segment = window_.FindNextReady(segments_, segment, fits)) != nullptr &&
+         waiting_count < max_waiting_count) {
+    max_waiting_count = kMinWaitingSegments + kWaitingSegmentsPerRequest * plan(*segment);
+    if (segment->state == ScanSegment::State::kQueued) ++waiting_count;
+  }
+  SegmentList received;
+  for (segment = nullptr; (segment = window_.FindNextReceived(segment)) != nullptr;)
+    received.push_back(segment);
+  return received;
+}
+
 const ScanSegment& ScanCoverage::SplitAt(const ScanSegment& segment, const std::string& bound) {
   RP_CHECK(segment.IsMissing());
   if (bound <= segment.region.range.low || bound >= segment.region.range.high) return segment;

@@ -41,9 +41,11 @@ class ScanCoverage {
   // See ScanWindow.
   const ScanWindow& window() const { return window_; }
   TimePoint ReleaseRetries(TimePoint now) { return window_.ReleaseRetries(now); }
-  const ScanSegment* FindNextReady(const ScanSegment* previous, ScanWindow::Predicate fits) {
-    return window_.FindNextReady(segments_, previous, fits);
-  }
+  // Sizes the window by `fits`, and passes its ready segments to `plan` in order. `plan` returns
+  // the scan's number of requests. The walk ends once too many segments for that number have stayed
+  // queued, since it is repeated after every reply. Returns the received segments of the window.
+  SegmentList PlanReadySegments(ScanWindow::Predicate fits,
+                                absl::FunctionRef<std::size_t(const ScanSegment&)> plan);
 
   // Shrinks the queued `segment` to its part in `owned`, which has its start and its lowest slot.
   // It absorbs the later queued segments of `owned` that start there too.

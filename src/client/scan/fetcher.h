@@ -41,6 +41,8 @@ class ScanFetcher {
   // Whether the scan has sent a request on its current budget.
   bool has_used_budget() const { return has_used_budget_; }
   bool HasPendingRequests() const { return !requests_.empty(); }
+  // Includes those of the current round.
+  std::size_t CountRequests() const { return requests_.size() + planner_.planned_count(); }
   // Updates stats.slowest_node with the requests that have had no answer.
   void RecordSilentNodes(ScanStats& stats) const;
 

@@ -268,16 +268,14 @@ class ScanOperation final : public Operation {
     };
 
     wake_time_ = std::min(wake_time_, coverage_.ReleaseRetries(now));
-    ScanCoverage::SegmentList received;
-    for (const ScanSegment* segment = coverage_.FindNextReady(nullptr, fits); segment != nullptr;
-         segment = coverage_.FindNextReady(segment, fits)) {
-      if (segment->state == State::kReceived) {
-        received.push_back(segment);
-      } else if (buffered_bytes < kMaxBufferedWindows * window_bytes || IsAtFrontier(*segment)) {
-        if (!SkipForeignRoute(*segment) && !SkipUnselectedTimes(*segment))
-          fetcher_.PlanSegment(*segment, deadline_);
+    const auto plan_segment = [&](const ScanSegment& segment) {
+      if ((buffered_bytes < kMaxBufferedWindows * window_bytes || IsAtFrontier(segment)) &&
+          !SkipForeignRoute(segment) && !SkipUnselectedTimes(segment)) {
+        fetcher_.PlanSegment(segment, deadline_);
       }
-    }
+      return fetcher_.CountRequests();
+    };
+    const ScanCoverage::SegmentList received = coverage_.PlanReadySegments(fits, plan_segment);
     if (consume_) {
       window_reservation_ = stream_windows.Reserve(
           std::max(buffered_bytes, estimate_bytes(coverage_.window().totals())));

@@ -15,15 +15,22 @@ void ScanWindow::AddSegment(const ScanSegment& segment) {
   const bool is_queued = segment.state == ScanSegment::State::kQueued;
   if (is_queued && segment.history.retry_time > release_time_) {
     delayed_.emplace(segment.history.retry_time, &segment);
-  } else if (is_queued || segment.state == ScanSegment::State::kReceived) {
+  } else if (is_queued) {
     ready_.insert(&segment);
+  } else if (segment.state == ScanSegment::State::kReceived) {
+    received_.insert(&segment);
   }
 }
 
 void ScanWindow::RemoveSegment(const ScanSegment& segment) {
   if (Contains(segment)) totals_.AddSegment(segment, -1);
   buffered_bytes_ -= segment.raw_bytes;
-  if (delayed_.erase({segment.history.retry_time, &segment}) == 0) ready_.erase(&segment);
+  if (segment.state == ScanSegment::State::kReceived) {
+    received_.erase(&segment);
+  } else if (segment.state == ScanSegment::State::kQueued &&
+             delayed_.erase({segment.history.retry_time, &segment}) == 0) {
+    ready_.erase(&segment);
+  }
 }
 
 TimePoint ScanWindow::ReleaseRetries(TimePoint now) {
@@ -38,8 +45,13 @@ TimePoint ScanWindow::ReleaseRetries(TimePoint now) {
 const ScanSegment* ScanWindow::FindNextReady(const SegmentMap& segments,
                                              const ScanSegment* previous, Predicate fits) {
   Resize(segments, fits);
-  const auto next = previous == nullptr ? ready_.begin() : ready_.upper_bound(previous);
-  return next != ready_.end() && Contains(**next) ? *next : nullptr;
+  return FindNext(ready_, previous);
+}
+
+const ScanSegment* ScanWindow::FindNext(const SegmentSet& segments,
+                                        const ScanSegment* previous) const {
+  const auto next = previous == nullptr ? segments.begin() : segments.upper_bound(previous);
+  return next != segments.end() && Contains(**next) ? *next : nullptr;
 }
 
 void ScanWindow::Resize(const SegmentMap& segments, Predicate fits) {

@@ -28,7 +28,7 @@ class ScanWindow {
   // segment, it must hold for the earlier ones.
   using Predicate = absl::FunctionRef<bool(const Totals&, const ScanSegment&)>;
 
-  explicit ScanWindow(ScanOrder order) : order_{order}, ready_(order_) {}
+  explicit ScanWindow(ScanOrder order) : order_{order}, ready_(order_), received_(order_) {}
 
   // A segment's state, sizes, position and retry time may change only while it is removed.
   void AddSegment(const ScanSegment& segment);
@@ -36,10 +36,15 @@ class ScanWindow {
 
   // Makes the queued segments ready whose retry time has come. Returns the next retry time.
   TimePoint ReleaseRetries(TimePoint now);
-  // Returns the first segment after `previous` that is received or may be requested, if `fits`
+  // Returns the first segment after `previous` that may be requested, if `fits`
   // accepts it, and otherwise nullptr. `previous` is nullptr to start at the front.
   const ScanSegment* FindNextReady(const SegmentMap& segments, const ScanSegment* previous,
                                    Predicate fits);
+  // Returns the first received segment after `previous`, within the window as the latest
+  // FindNextReady has sized it.
+  const ScanSegment* FindNextReceived(const ScanSegment* previous) const {
+    return FindNext(received_, previous);
+  }
 
   // Of the window, as the latest FindNextReady has sized it.
   const Totals& totals() const { return totals_; }
@@ -47,6 +52,9 @@ class ScanWindow {
   std::size_t buffered_bytes() const { return buffered_bytes_; }
 
  private:
+  using SegmentSet = absl::btree_set<const ScanSegment*, SegmentOrder>;
+
+  const ScanSegment* FindNext(const SegmentSet& segments, const ScanSegment* previous) const;
   bool Contains(const ScanSegment& segment) const { return !end_ || order_(&segment, *end_); }
   void Resize(const SegmentMap& segments, Predicate fits);
 
@@ -54,7 +62,8 @@ class ScanWindow {
   std::optional<SegmentPosition> end_;  // Exclusive. Unset while the window has all segments.
   Totals totals_;
   std::size_t buffered_bytes_ = 0;
-  absl::btree_set<const ScanSegment*, SegmentOrder> ready_;
+  SegmentSet ready_;
+  SegmentSet received_;
   absl::btree_set<std::pair<TimePoint, const ScanSegment*>> delayed_;  // By retry time.
   TimePoint release_time_;  // Of the latest ReleaseRetries.
 };

@@ -24,10 +24,10 @@ class ScanWindowTest : public testing::TestWithParam<bool> {
       return earlier.segment_count < window_segment_count;
     };
     int count = 0;
-    for (const ScanSegment* segment = coverage_.FindNextReady(nullptr, fits); segment != nullptr;
-         segment = coverage_.FindNextReady(segment, fits)) {
-      coverage_.MarkRequested(*segment, ++count, {});
-    }
+    coverage_.PlanReadySegments(fits, [&](const ScanSegment& segment) {
+      coverage_.MarkRequested(segment, ++count, {});
+      return std::size_t{0};
+    });
     return count;
   }
 
@@ -46,6 +46,25 @@ TEST_P(ScanWindowTest, EachDeliveredSegmentAdmitsAnotherInConstantTime) {
     ASSERT_EQ(RequestReadySegments(), 1);
     ASSERT_LT(visit_count_, 10);
   }
+}
+
+TEST_P(ScanWindowTest, WalkOverWaitingSegmentsIsBoundedByTheRequestCount) {
+  const auto piece = std::make_shared<ScanPiece>();
+  piece->region = std::prev(coverage_.end())->second.region;
+  ASSERT_TRUE(coverage_.AcceptPiece(piece));
+  const auto count_visits = [&](std::size_t request_count) {
+    int visit_count = 0;
+    const ScanCoverage::SegmentList received = coverage_.PlanReadySegments(
+        [](const ScanWindow::Totals&, const ScanSegment&) { return true; },
+        [&](const ScanSegment&) {
+          ++visit_count;
+          return request_count;
+        });
+    EXPECT_EQ(received, ScanCoverage::SegmentList{&std::prev(coverage_.end())->second});
+    return visit_count;
+  };
+  EXPECT_LE(count_visits(4), 100);
+  EXPECT_EQ(count_visits(200), kSegmentCount - 1);
 }
 
 TEST_P(ScanWindowTest, SmallerWindowExcludesQueuedSegments) {
