@@ -18,6 +18,41 @@ bool IsOlder(const RunName& left, const RunName& right) {
          std::tie(right.first_point, right.start_time, right.nonce);
 }
 
+bool HasRunStartedAfter(const Point& point, Timestamp time) {
+  return std::ranges::any_of(point.runs,
+                             [time](const auto& entry) { return entry.second.start_time > time; });
+}
+
+// `points` are complete, ascending and not empty.
+Result<Point> SelectPoint(const std::vector<Point>& points, Timestamp as_of,
+                          const std::string& location) {
+  const auto format_time = [](Timestamp time) {
+    return FormatTimestamp(time, absl::UTCTimeZone());
+  };
+  // A listed time names its point, whatever the times of the others are.
+  auto found = std::find_if(points.rbegin(), points.rend(),
+                            [as_of](const Point& point) { return point.GetEndTime() == as_of; });
+  if (found != points.rend()) return *found;
+  found = std::find_if(points.rbegin(), points.rend(),
+                       [as_of](const Point& point) { return point.GetEndTime() < as_of; });
+  if (found == points.rend()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "--as-of is {}, but the first complete point of {} ended at {}",
+                     format_time(as_of), location, format_time(points.front().GetEndTime()));
+  }
+  const auto earlier = std::find_if(found + 1, points.rend(), [as_of](const Point& point) {
+    return HasRunStartedAfter(point, as_of);
+  });
+  if (earlier == points.rend()) return *found;
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "--as-of is ambiguous, because a backup machine's clock was wrong: point {} of {} "
+      "ended at {}, but the earlier point {} at {}; pass the exact time of a point, as "
+      "`list-backups` prints it",
+      found->number, location, format_time(found->GetEndTime()), earlier->number,
+      format_time(earlier->GetEndTime()));
+}
+
 }  // namespace
 
 Timestamp Point::GetStartTime() const {
@@ -86,10 +121,12 @@ std::vector<Point> Catalog::ListPoints() const {
   }
   for (const RunName& name : names_) {
     if (!name.end) continue;
-    for (auto entry = points.find(name.first_point);
-         entry != points.end() && entry->first <= name.end->last_point; ++entry) {
+    auto entry = points.find(name.first_point);
+    for (; entry != points.end() && entry->first <= name.end->last_point; ++entry) {
       entry->second.runs[name.shard.index] = name;
     }
+    // An older run that finished later must not take the shard back to its state.
+    while (entry != points.end() && entry->second.runs.erase(name.shard.index) > 0) ++entry;
   }
   std::vector<Point> result;
   result.reserve(points.size());
@@ -111,22 +148,15 @@ Result<Point> Catalog::FindPoint(std::optional<Timestamp> as_of) const {
     return MakeError(StatusCode::kInvalidArgument,
                      "{} mixes the runs of several clusters or shard counts", location);
   }
-  const std::vector<Point> points = chain.ListPoints();
-  const Point* oldest = nullptr;
-  for (auto point = points.rbegin(); point != points.rend(); ++point) {
-    if (!point->IsComplete()) continue;
-    if (!as_of || point->GetEndTime() <= *as_of) return *point;
-    oldest = &*point;
-  }
-  if (oldest == nullptr) {
+  std::vector<Point> points = chain.ListPoints();
+  const Point newest = points.back();
+  std::erase_if(points, [](const Point& point) { return !point.IsComplete(); });
+  if (points.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "{} has no complete point: point {} is incomplete without {}", location,
-                     points.back().number, points.back().DescribeMissingShards());
+                     newest.number, newest.DescribeMissingShards());
   }
-  return MakeError(StatusCode::kInvalidArgument,
-                   "--as-of is {}, but the first complete point of {} ended at {}",
-                   FormatTimestamp(*as_of, absl::UTCTimeZone()), location,
-                   FormatTimestamp(oldest->GetEndTime(), absl::UTCTimeZone()));
+  return as_of ? SelectPoint(points, *as_of, location) : points.back();
 }
 
 std::optional<RunName> Catalog::FindLatestRun(std::uint32_t shard_index) const {
@@ -143,12 +173,8 @@ std::uint32_t Catalog::GetHighestPoint() const {
 }
 
 std::uint32_t Catalog::ChoosePoint(std::uint32_t shard_index) const {
-  std::uint32_t number = std::max(GetHighestPoint(), 1U);
-  for (const RunName& name : names_) {
-    if (!name.end || name.shard.index != shard_index) continue;
-    number = std::max(number, name.end->last_point + 1);
-  }
-  return number;
+  const std::optional<RunName> latest = FindLatestRun(shard_index);
+  return std::max(GetHighestPoint(), latest ? latest->GetLastPoint() + 1 : 1);
 }
 
 Result<Run> Catalog::ReadRun(const RunName& name) const {
@@ -172,6 +198,27 @@ Result<Lineage> Catalog::ReadLineage(const RunName& name) const {
   }
   return MakeError(StatusCode::kInvalidArgument, "{} does not descend from a full run",
                    store_->GetLocation(name.GetPath()));
+}
+
+Result<Lineage> Catalog::ReadLineageToExtend(const RunName& latest) const {
+  Result<Lineage> lineage = ReadLineage(latest);
+  if (!lineage) return lineage;
+  for (auto name = names_.rbegin(); name != names_.rend() && IsOlder(lineage->front().name, *name);
+       ++name) {
+    if (!name->end || name->shard.index != latest.shard.index ||
+        std::ranges::binary_search(*lineage, *name, IsOlder, &Run::name)) {
+      continue;
+    }
+    Result<Run> run = ReadRun(*name);
+    if (!run && run.error().code() != StatusCode::kInvalidArgument) return MakeError(run.error());
+    if (!run || !run->manifest.parent_name().empty()) continue;
+    *lineage = {std::move(*run)};
+    break;
+  }
+  for (const Run& run : *lineage) {
+    if (Status status = CheckRunFilesExist(*store_, run); !status.ok()) return MakeError(status);
+  }
+  return lineage;
 }
 
 }  // namespace rpstore::chain

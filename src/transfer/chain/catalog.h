@@ -44,7 +44,8 @@ class Catalog {
   Status CheckRunFits(const RunName& name) const;
   // Ascending.
   std::vector<Point> ListPoints() const;
-  // Returns the last complete point that ended at or before `as_of`.
+  // Returns the last complete point that ended at or before `as_of`, or the one that ended exactly
+  // then. Fails if an earlier point began after `as_of`, which proves a wrong clock.
   Result<Point> FindPoint(std::optional<Timestamp> as_of) const;
   // Returns the newest finished run of a shard.
   std::optional<RunName> FindLatestRun(std::uint32_t shard_index) const;
@@ -55,6 +56,9 @@ class Catalog {
   Result<Run> ReadRun(const RunName& name) const;
   // Returns the lineage that ends with the run `name`.
   Result<Lineage> ReadLineage(const RunName& name) const;
+  // Returns the lineage of a shard's `latest` run, or a newer full run than that lineage has. Such
+  // a run is in no point if an incremental one began while it ran. Fails if a file is missing.
+  Result<Lineage> ReadLineageToExtend(const RunName& latest) const;
 
  private:
   explicit Catalog(ObjectStore& store) : store_(&store) {}

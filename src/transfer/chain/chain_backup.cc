@@ -26,7 +26,7 @@ Result<Parent> FindParent(const Catalog& catalog, const RunOptions& options) {
   };
   const std::optional<RunName> name = catalog.FindLatestRun(options.shard.index);
   if (!name) return choose_full_run("there is no earlier one");
-  const Result<Lineage> lineage = catalog.ReadLineage(*name);
+  const Result<Lineage> lineage = catalog.ReadLineageToExtend(*name);
   if (!lineage) {
     if (lineage.error().code() != StatusCode::kInvalidArgument) return MakeError(lineage.error());
     return choose_full_run("an earlier one is damaged: " + lineage.error().message());
@@ -37,7 +37,7 @@ Result<Parent> FindParent(const Catalog& catalog, const RunOptions& options) {
   if (lineage->size() == kMaxLineageRuns) {
     return choose_full_run(fmt::format("the last full one is {} backups ago", kMaxLineageRuns));
   }
-  return Parent{name->Format(), cursor};
+  return Parent{lineage->back().name.Format(), cursor};
 }
 
 // Returns the cursor that follows the window.

@@ -104,6 +104,19 @@ Result<Run> ReadRun(ObjectStore& store, const RunName& name) {
   return MakeError(StatusCode::kInvalidArgument, "{} is not the manifest of that run", location);
 }
 
+Status CheckRunFilesExist(ObjectStore& store, const Run& run) {
+  Result<std::vector<std::string>> names =
+      store.List(run.manifest.is_plain_backup() ? "" : run.name.GetPartDirectory());
+  if (!names) return MakeReadError(names.error()).value();
+  std::ranges::sort(*names);
+  for (const wire::BackupChunk& chunk : run.manifest.chunks()) {
+    if (std::ranges::binary_search(*names, GetPartName(chunk.file_index()))) continue;
+    return MakeStatus(StatusCode::kInvalidArgument, "{} is missing",
+                      store.GetLocation(run.GetFilePath(chunk.file_index())));
+  }
+  return Status::Ok();
+}
+
 Status WriteManifest(ObjectStore& store, const Run& run) {
   wire::RunManifest manifest = run.manifest;
   manifest.set_name(run.name.Format());

@@ -28,6 +28,8 @@ using Lineage = std::vector<Run>;
 
 // Errors other than those of the store's connection are kInvalidArgument.
 Result<Run> ReadRun(ObjectStore& store, const RunName& name);
+// Returns kInvalidArgument if a file of `run` is absent. It lists them, and reads none.
+Status CheckRunFilesExist(ObjectStore& store, const Run& run);
 // Commits `run`, whose files must be durable.
 Status WriteManifest(ObjectStore& store, const Run& run);
 // Describes the plain backup at the root of `store` as a full run of point 1, by reading all of it.

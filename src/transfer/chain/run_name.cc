@@ -57,8 +57,10 @@ std::string RunName::Format() const {
 
 std::string RunName::GetPath() const { return fmt::format("{}/{}", kRunDirectory, Format()); }
 
+std::string RunName::GetPartDirectory() const { return "parts/" + FormatId(); }
+
 std::string RunName::GetPartPath(std::uint32_t file_index) const {
-  return fmt::format("parts/{}/{}", FormatId(), GetPartName(file_index));
+  return GetPartDirectory() + "/" + GetPartName(file_index);
 }
 
 }  // namespace rpstore::chain

@@ -35,6 +35,7 @@ struct RunName {
   std::string FormatId() const;
   std::string Format() const;
   std::string GetPath() const;
+  std::string GetPartDirectory() const;
   std::string GetPartPath(std::uint32_t file_index) const;
   std::uint32_t GetLastPoint() const { return end ? end->last_point : first_point; }
 };

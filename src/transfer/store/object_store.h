@@ -28,7 +28,8 @@ class ObjectStore {
   // Returns the whole file, or exactly `range`. kNotFound if it is absent, and kCorruption if it is
   // too short.
   virtual Result<Slice> Read(const std::string& path, std::optional<ByteRange> range) = 0;
-  // Returns the names of the files in `directory`. An absent directory has none.
+  // Returns the names of the files in `directory`, which is empty for the target itself. An absent
+  // directory has none.
   virtual Result<std::vector<std::string>> List(const std::string& directory) = 0;
   // An absent file is not an error.
   virtual Status Remove(const std::string& path) = 0;

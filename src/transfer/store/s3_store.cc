@@ -92,7 +92,7 @@ class S3Store final : public ObjectStore {
   }
 
   Result<std::vector<std::string>> List(const std::string& directory) override {
-    const std::string prefix = options_.key_prefix + directory + "/";
+    const std::string prefix = options_.key_prefix + (directory.empty() ? "" : directory + "/");
     std::vector<std::string> names;
     for (std::string token;;) {
       const std::string url = fmt::format(

@@ -1,0 +1,53 @@
+"""Backup chains with missing files and reverted disks."""
+
+import shutil
+
+import pytest
+
+from known_bugs import known_bug
+from record_files import import_records, scan_records
+from test_backup_chains import erase_all, list_points, make_route_records
+
+
+@pytest.mark.parametrize("first_options, pattern", [
+    (["--incremental"], "parts/00000001-*/*"), ([], "part-*")])
+def test_increment_after_a_missing_part_is_full(cluster, tmp_path, first_options, pattern):
+    target = tmp_path / "chain"
+    records = make_route_records("a")
+    import_records(cluster, records)
+    cluster.run_command("backup", target, "--part-size", "64KiB", *first_options)
+    assert "incremental" in cluster.run_command("backup", target, "--incremental").stdout
+    part_path = max(target.glob(pattern))
+    part_path.unlink()
+    assert f"{part_path} is missing" in cluster.run_command("backup", target, "--incremental").stderr
+    erase_all(cluster)
+    cluster.run_command("restore", target)
+    assert scan_records(cluster) == records
+
+
+def test_increment_after_all_disks_were_reverted_has_the_new_records(start_cluster, tmp_path):
+    cluster = start_cluster()
+    target = tmp_path / "chain"
+    cluster.run_command("backup", target, "--incremental")
+    for node in cluster.nodes:
+        node.stop()
+    for node in cluster.nodes:
+        shutil.copytree(node.data_directory, tmp_path / f"copy{node.index}")
+        node.start()
+    cluster.wait_until_healthy()
+    cluster.run_command("backup", target, "--incremental")
+    for node in cluster.nodes:
+        node.stop()
+    for node in cluster.nodes:
+        shutil.rmtree(node.data_directory)
+        shutil.rmtree(node.runtime_directory)
+        (tmp_path / f"copy{node.index}").rename(node.data_directory)
+        node.start()
+    cluster.wait_until_healthy()
+    cluster.run_command("put", "R17/new", "value")
+    cluster.run_command("backup", target, "--incremental")
+    cluster.run_command("backup", target)
+    record_counts = [int(point[3]) for point in list_points(target)]
+    assert record_counts[3] == 1
+    with known_bug("reverted-group-hides-changes"):
+        assert record_counts[2] == 1
