@@ -7,6 +7,7 @@
 #include "base/planted_bug.h"
 #include "base/upgrade.h"
 #include "bucket/state/change_history.h"
+#include "bucket/state/removal_list.h"
 
 namespace rpstore::bucket {
 namespace {
@@ -111,8 +112,8 @@ void WindowGate::StartBarrier(PendingRead read) {
     }
     for (PinnedInterval& interval : *pinned) {
       interval.commit_time = time + (IsBugPlanted("window_skips_current_time") ? 1 : 0);
-      interval.removals =
-          ListRemovals(state, interval.range, min_time, kMaxRemovalBytesPerInterval);
+      interval.removals = SubtractLaterErasures(
+          ListRemovals(state, interval.range, min_time, kMaxRemovalBytesPerInterval));
     }
     done(std::move(pinned));
   };

@@ -6,7 +6,7 @@ import pytest
 
 from known_bugs import known_bug
 from record_files import import_records, scan_records
-from test_backup_chains import erase_all, list_points, make_route_records
+from test_backup_chains import erase_all, list_points, lose_backed_up_records, make_route_records
 
 
 @pytest.mark.parametrize("first_options, pattern", [
@@ -51,3 +51,20 @@ def test_increment_after_all_disks_were_reverted_has_the_new_records(start_clust
     assert record_counts[3] == 1
     with known_bug("reverted-group-hides-changes"):
         assert record_counts[2] == 1
+
+
+def test_many_erasures_leave_the_lost_records_in_the_chain(start_cluster, tmp_path):
+    target = tmp_path / "chain"
+    cluster, records = lose_backed_up_records(start_cluster, target)
+    cluster.run_command("backup", target, "--incremental")
+    for index in range(100):
+        key = f"{records[-1 - index % 3]['key']}/{index}"
+        cluster.run_command("put", key, "value")
+        cluster.run_command("erase", key)
+    cluster.run_command("backup", target, "--incremental")
+    cluster.run_command("restore", target)
+    newest_records = scan_records(cluster)
+    cluster.run_command("restore", target, "--as-of", list_points(target)[0][1])
+    assert scan_records(cluster) == records
+    with known_bug("joined-erasures-drop-lost-records"):
+        assert newest_records == records

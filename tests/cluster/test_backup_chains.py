@@ -4,7 +4,6 @@ import re
 import signal
 
 from harness import get_binary_path, run_rpstore, wait_until
-from known_bugs import known_bug
 from previous_release import get_previous_binary_path, restart_with_binary, use_binary
 from record_files import import_records, make_records, scan_records
 
@@ -181,8 +180,7 @@ def test_erasure_after_a_repair_reaches_the_chain(start_cluster, tmp_path):
     cluster.run_command("erase", records[-1]["key"])
     cluster.run_command("backup", tmp_path / "chain", "--incremental")
     cluster.run_command("restore", tmp_path / "chain")
-    with known_bug("lost-interval-hides-erasure"):
-        assert scan_records(cluster) == records[:-1]
+    assert scan_records(cluster) == records[:-1]
 
 
 def test_chain_keeps_the_records_that_a_repair_lost(start_cluster, tmp_path):

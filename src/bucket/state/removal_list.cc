@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "routing/coverage_set.h"
+
 namespace rpstore::bucket {
 namespace {
 
@@ -78,6 +80,27 @@ void CoarsenRemovals(std::vector<Removal>& removals, std::size_t max_bytes) {
     }
     removals = std::move(hulls);
   }
+}
+
+std::vector<Removal> SubtractLaterErasures(const std::vector<Removal>& removals) {
+  std::vector<Removal> result;
+  for (const Removal& removal : removals) {
+    if (!removal.is_lost) {
+      result.push_back(removal);
+      continue;
+    }
+    CoverageSet lost(removal.range);
+    for (const Removal& other : removals) {
+      // A loss raises the clock, so an erasure with its time has followed it.
+      if (!other.is_lost && other.time >= removal.time && other.range.Overlaps(removal.range)) {
+        lost.Remove(other.range);
+      }
+    }
+    for (KeyRange& range : lost.ListCovered(removal.range)) {
+      result.push_back({std::move(range), removal.time, /*is_lost=*/true});
+    }
+  }
+  return result;
 }
 
 }  // namespace rpstore::bucket

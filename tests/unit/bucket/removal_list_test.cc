@@ -68,5 +68,18 @@ TEST(RemovalListTest, KeepsTheNewestRemovalsExact) {
   }
 }
 
+TEST(RemovalListTest, OnlyLaterErasuresAreSubtractedFromALoss) {
+  const Removal earlier{{"b", "c"}, 4};
+  const Removal later{{"d", "e"}, 5};
+  const Removal second_loss{{"d5", "x"}, 6, /*is_lost=*/true};
+  const std::vector<Removal> expected = {earlier,
+                                         {{"a", "d"}, 5, /*is_lost=*/true},
+                                         {{"e", "z"}, 5, /*is_lost=*/true},
+                                         later,
+                                         second_loss};
+  EXPECT_EQ(SubtractLaterErasures({earlier, {{"a", "z"}, 5, /*is_lost=*/true}, later, second_loss}),
+            expected);
+}
+
 }  // namespace
 }  // namespace rpstore::bucket
