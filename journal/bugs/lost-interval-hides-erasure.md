@@ -1,4 +1,4 @@
-# lost-interval-hides-erasure: A backup chain misses an erasure that follows a repair (open)
+# lost-interval-hides-erasure: A backup chain missed an erasure that followed a repair (fixed)
 
 **Found by** a model-run test of backup chains.
 
@@ -7,10 +7,10 @@
 **Cause.** `WindowState::TakeRemovals` reports a key that is both lost and erased only as lost, and a chain keeps its older records in lost intervals.
 
 **Rejected:** letting the erasure win. A listed erasure may precede the loss and be a hull of several, so it can cover records that were live until they were lost. The chain's newest point would then drop their last copy.
-The fix needs the order of the two: pieces must say which erasures are later than the loss, and joining a list must not move an earlier one past it.
 
-**Workaround.** Take an incremental backup right after the recovery, or a full one once the lost records are restored.
+**Fix.** The replica has both times, and cuts each loss down to the keys that no later erasure covers (`SubtractLaterErasures`). The protocol and the client are unchanged.
+A list joins its oldest erasures first, so an earlier one moves past the loss only after about 30 later ones: see [joined-erasures-drop-lost-records](joined-erasures-drop-lost-records.md).
 
-**Elsewhere.** CockroachDB writes a deletion as a tombstone version in the key's history, which incremental backups read ([its account](https://cockroachlabs.com/blog/mvcc-range-tombstones); only an excerpt was read).
+**Limits.** An erasure between the last run and the loss is still undone: it is lost itself, or may be a hull. In a spread range, a sibling's loss still hides the erasure until the next run, since two groups' clocks give no order.
 
-**Test.** `test_erasure_after_a_repair_reaches_the_chain`, an expected failure.
+**Tests.** `test_erasure_after_a_repair_reaches_the_chain`, `RemovalListTest.OnlyLaterErasuresAreSubtractedFromALoss`.
