@@ -192,6 +192,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [expired-write-lands-after-pause](bugs/expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
 - [failing-leader-blocks-group](bugs/failing-leader-blocks-group.md): A leader that could not write its segment files blocked its group (partly fixed).
 - [former-member-deletes-intact-copy](bugs/former-member-deletes-intact-copy.md): A returning former member deleted the only intact copy of a block (partly fixed).
+- [joined-erasures-drop-lost-records](bugs/joined-erasures-drop-lost-records.md): Many erasures remove lost records from later backup points (open).
 - [k1-dead-nodes-revive-group](bugs/k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
 - [k17-silent-zone-fails-inserts](bugs/k17-silent-zone-fails-inserts.md): A few inserts spent their timeout when a zone went silent under a fast-moving tail.
 - [k2-dead-nodes-keep-acknowledging](bugs/k2-dead-nodes-keep-acknowledging.md): Two nodes that were only cut off keep acknowledging writes after a forced recovery (partly fixed).
@@ -203,7 +204,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k9-second-init-on-wiped-seeds](bugs/k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (partly fixed).
 - [large-batch-delays-others](bugs/large-batch-delays-others.md): A large HTTP batch for an unavailable range delays other large requests (open).
 - [lost-founder-leaves-stuck-group](bugs/lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
-- [lost-interval-hides-erasure](bugs/lost-interval-hides-erasure.md): A backup chain misses an erasure that follows a repair (open).
 - [lost-range-blocks-healthy-writes](bugs/lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
 - [missed-retirement-stops-recovered-group](bugs/missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
 - [observer-repeats-repaired-rollback](bugs/observer-repeats-repaired-rollback.md): `node confirm-disks` refuses a replica that has caught up after a rollback (open).
@@ -216,6 +216,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [replay-exceeds-memory-limit](bugs/replay-exceeds-memory-limit.md): The first start with a lower memory limit loads the whole log of the previous run (open).
 - [restart-drops-unwritten-copy](bugs/restart-drops-unwritten-copy.md): A restart loses a retained copy that the disk has refused (partly fixed).
 - [retention-unconfirmed-in-outage](bugs/retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
+- [reverted-group-hides-changes](bugs/reverted-group-hides-changes.md): After all disks of a group were reverted, a window misses new writes (open).
 - [shrink-fails-idle-clients](bugs/shrink-fails-idle-clients.md): After a large shrink, an idle client's first read can spend its timeout on powered-off machines (open).
 - [slow-link-streams-fail](bugs/slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).
 - [slow-voter-blocks-reboot](bugs/slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election (partly fixed).
@@ -334,6 +335,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [idle-host-slows-disk-timeouts](bugs/idle-host-slows-disk-timeouts.md): In an idle cluster, a member with a failing disk was replaced six times too late (fixed).
 - [import-encodings](bugs/import-encodings.md): Import dropped a last letter, and stopped at a repeated byte order mark or an undecodable line.
 - [inbound-loss-delays-resignation](bugs/inbound-loss-delays-resignation.md): A leader that received no packets kept its followers for 2.5 s.
+- [increment-follows-missing-part](bugs/increment-follows-missing-part.md): Increments reported complete points on a run whose files were missing (fixed).
 - [initial-retention-acknowledges-expired](bugs/initial-retention-acknowledges-expired.md): After `init --retention`, an expired key was acknowledged and then vanished (fixed).
 - [insert-batch-memory](bugs/insert-batch-memory.md): Inserts of existing keys took unbounded memory on all three replicas.
 - [intact-replica-installs-damaged-snapshot](bugs/intact-replica-installs-damaged-snapshot.md): A returning intact replica overwrote its files with a damaged snapshot.
@@ -387,6 +389,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [local-stop-counts-logs](bugs/local-stop-counts-logs.md): `local stop` left nodes running if a log file had been deleted.
 - [logged-retention-overrides-later](bugs/logged-retention-overrides-later.md): A change that only the logs had overrode a later, acknowledged retention.
 - [longer-retention-refused-in-outage](bugs/longer-retention-refused-in-outage.md): While a range was unavailable, a longer retention was refused.
+- [lost-interval-hides-erasure](bugs/lost-interval-hides-erasure.md): A backup chain missed an erasure that followed a repair (fixed).
 - [lost-key-fails-shared-lookup](bugs/lost-key-fails-shared-lookup.md): The look-up of a lost key failed the writes that shared it.
 - [lost-range-blocks-former-owner](bugs/lost-range-blocks-former-owner.md): Writes to a lost range failed the same client's writes to the range's former owner.
 - [lost-thread-blocks-recovery](bugs/lost-thread-blocks-recovery.md): The lost event loop of a running node could not be declared dead.
@@ -503,12 +506,14 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [slow-chunked-upload-closed](bugs/slow-chunked-upload-closed.md): A chunked HTTP upload was cut off after 30 s despite progress (fixed).
 - [slow-client-clock-no-failover](bugs/slow-client-clock-no-failover.md): A client's wrong clock disabled the failover of its first write.
 - [slow-clock-at-init-delays-expiry](bugs/slow-clock-at-init-delays-expiry.md): One clock that is behind during `init --retention` delayed expiry.
+- [slow-clock-hides-backup-points](bugs/slow-clock-hides-backup-points.md): One backup with a slow clock made the earlier points unreachable (fixed).
 - [slow-group-takes-credits](bugs/slow-group-takes-credits.md): Batches for a slow group starved another group of the same leader.
 - [slow-http-download-truncated](bugs/slow-http-download-truncated.md): An HTTP response that was making progress was cut off after status 200 (fixed).
 - [slow-joiner-evicts-healthy-voters](bugs/slow-joiner-evicts-healthy-voters.md): Balancing replaced a healthy voter by a node with a slow disk.
 - [slow-link-reads-fail](bugs/slow-link-reads-fail.md): On a slow client link, duplicate requests made reads fail.
 - [slow-name-never-connects](bugs/slow-name-never-connects.md): A name with several addresses never connected if a connection took over 900 ms.
 - [slow-recovery-after-partition](bugs/slow-recovery-after-partition.md): A busy cluster failed writes for over 6 s after a partition had healed.
+- [slow-run-replaces-newer-point](bugs/slow-run-replaces-newer-point.md): A slow backup became the newest point, without the records of later ones (fixed).
 - [slow-spare-blocks-rebuilds](bugs/slow-spare-blocks-rebuilds.md): One spare node with slow log syncs, or without room, blocked the rebuilds of a lost node.
 - [slow-syncs-depose-leader](bugs/slow-syncs-depose-leader.md): With three equally slow disks the leader resigned again and again.
 - [small-buckets-memory](bugs/small-buckets-memory.md): Bucket metadata was outside the memory budget.
