@@ -19,7 +19,8 @@ def test_increment_after_a_missing_part_is_full(cluster, tmp_path, first_options
     assert "incremental" in cluster.run_command("backup", target, "--incremental").stdout
     part_path = max(target.glob(pattern))
     part_path.unlink()
-    assert f"{part_path} is missing" in cluster.run_command("backup", target, "--incremental").stderr
+    result = cluster.run_command("backup", target, "--incremental")
+    assert f"{part_path} is missing" in result.stderr
     erase_all(cluster)
     cluster.run_command("restore", target)
     assert scan_records(cluster) == records
