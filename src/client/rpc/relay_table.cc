@@ -73,6 +73,9 @@ void RelayTable::ApplyReply(GroupId group, GroupId owner, const Peer* used_relay
   }
   if (!reply.keeps_relay() && reply.codes(0) == ToInteger(StatusCode::kOk)) {
     entries_.erase(owner);
+    const Peer* leader = used_relay == nullptr ? nullptr : context_.view.FindLeader(owner);
+    if (leader != nullptr && context_.transport->NeedsTlsHandshake(*leader))
+      connectable_leaders_.insert(leader->id);
   } else if (FindEntry(group) != nullptr) {
     Entry& entry = RenewEntry(group);
     entry.was_cut_off &= reply.codes(0) != ToInteger(StatusCode::kOk);
@@ -130,13 +133,14 @@ void RelayTable::RelayFirstContact(GroupId group, const Peer& leader, Duration t
                                            : "client.connection_postponed");
 }
 
-// A connection costs the servers only as much as two or three relayed writes, so the write itself
-// opens it, without a pause. A busy node answers a handshake late, which limits their rate.
+// Thousands of handshakes would saturate the leader of a group that has just become hot, only for
+// it to assign relays. Other connections cost as much as two or three relayed writes, so the next
+// write opens one. A busy node answers a handshake late, which limits their rate.
 bool RelayTable::TryAdmitConnection(const Peer& leader, Duration timeout) {
-  if (leader == connecting_leader_) return true;
   const TimePoint now = context_.runtime.Now();
   if (now < connection_deadline_ && context_.transport->NeedsTlsHandshake(connecting_leader_))
-    return false;
+    return leader == connecting_leader_;
+  if (connectable_leaders_.erase(leader.id) == 0) return false;
   connecting_leader_ = leader;
   connection_deadline_ = now + timeout;
   return true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <optional>
 
@@ -47,7 +48,8 @@ class RelayTable {
   // Adds the entry if it is missing, and postpones its expiry.
   Entry& RenewEntry(GroupId group);
   void HandleCutOffRelay(GroupId group, const Peer& relay);
-  // Returns false if a connection to `leader` would be the second one with a pending handshake.
+  // Returns false until `leader` has accepted a relayed write and asked for no relay, and while
+  // another leader's handshake is pending.
   bool TryAdmitConnection(const Peer& leader, Duration timeout);
   // Does nothing while it connects to another relay.
   void ConnectToRelay(const Peer& relay);
@@ -56,6 +58,8 @@ class RelayTable {
   absl::btree_map<GroupId, Entry> entries_;
   std::optional<Peer> common_relay_;
   int first_write_count_ = 0;
+  // The leaders without a connection that have answered a relayed write and asked for no relay.
+  absl::btree_set<NodeId> connectable_leaders_;
   Peer connecting_leader_;
   TimePoint connection_deadline_;
   bool is_connecting_to_relay_ = false;

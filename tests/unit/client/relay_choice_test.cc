@@ -133,6 +133,29 @@ TEST_F(RelayChoiceTest, WorkingRelayServesDuringTheTlsHandshakeOfItsSuccessor) {
   }
 }
 
+TEST_F(RelayChoiceTest, TlsClientConnectsOnlyToALeaderThatHasAskedForNoRelay) {
+  world_.network().SetConditions({.uses_tls = true});
+  for (std::uint64_t group = 1; group <= 64; ++group) {
+    const Peer& leader = nodes_[group];
+    context_.view.MergeRoute(
+        {.group = GroupId{group}, .version = 1, .members = {leader}, .leader = leader.id});
+  }
+  const auto is_relayed = [this](GroupId group) {
+    relays_.RelayFirstContact(group, nodes_[ToInteger(group)], std::chrono::seconds(1));
+    return relays_.FindRelay(group) != nullptr;
+  };
+  for (int index = 0; index < 100; ++index) ASSERT_TRUE(is_relayed(GroupId{3}));
+  wire::WriteReply reply;
+  reply.add_codes(ToInteger(StatusCode::kOk));
+  for (const GroupId group : {kFirstGroup, kSecondGroup}) {
+    ASSERT_TRUE(is_relayed(group));
+    const Peer relay = GetRelay(group);
+    reply.set_keeps_relay(group == kFirstGroup);
+    relays_.ApplyReply(group, group, &relay, reply);
+    EXPECT_EQ(is_relayed(group), reply.keeps_relay());
+  }
+}
+
 TEST_F(RelayChoiceTest, FailingRelaysAreReplacedByEveryContactInTurn) {
   context_.view.SampleContacts(std::span(nodes_).first(5));
   OfferRelay(kFirstGroup, nodes_[50], /*allows_common_relay=*/true);
