@@ -171,7 +171,7 @@ TEST_F(RelaySelectorTest, ClientsLeaveSurplusRelaysAlsoIfTheirDelegateIsDown) {
   for (ClientState& client : clients_) client.relay = kSurplusRelay;
   for (int step = 0; step < 20; ++step) {
     for (std::uint64_t relay = 1; relay <= 100; ++relay) {
-      selector_.RecordBatch(NodeId{relay}, /*busy_percent=*/100);
+      selector_.RecordBatch(NodeId{relay}, /*busy_percent=*/100, /*request_count=*/1);
     }
     RunTraffic(milliseconds(100));
   }
@@ -179,10 +179,41 @@ TEST_F(RelaySelectorTest, ClientsLeaveSurplusRelaysAlsoIfTheirDelegateIsDown) {
 }
 
 TEST_F(RelaySelectorTest, BatchIntervalGrowsWithTheActiveRelays) {
-  selector_.RecordBatch(cluster_.node_id(1), /*busy_percent=*/0);
+  selector_.RecordBatch(cluster_.node_id(1), /*busy_percent=*/0, /*request_count=*/1);
   const Duration interval = selector_.GetBatchInterval();
-  selector_.RecordBatch(cluster_.node_id(2), /*busy_percent=*/0);
+  selector_.RecordBatch(cluster_.node_id(2), /*busy_percent=*/0, /*request_count=*/1);
   EXPECT_GT(selector_.GetBatchInterval(), interval * 3 / 2);
+}
+
+TEST_F(RelaySelectorTest, BusyLeaderKeepsRelayedTlsClientsFromConnecting) {
+  const auto keeps_relay = [this] {
+    cluster_.world().RunFor(milliseconds(300));
+    wire::WriteReply reply;
+    reply.add_codes(ToInteger(StatusCode::kOk));
+    selector_.RecordRequest(kGroup, clients_[0].id, {.relay = cluster_.node_id(1)},
+                            cluster_.world().Now(), kLatency, reply);
+    return reply.keeps_relay();
+  };
+  cluster_.world().network().SetConditions({.uses_tls = true});
+  EXPECT_FALSE(keeps_relay());
+  cluster_.machine(0).cpu().SetCosts({.per_frame = milliseconds(100)});
+  cluster_.world().RunFor(seconds(2));
+  EXPECT_TRUE(keeps_relay());
+  cluster_.world().network().SetConditions({});
+  EXPECT_FALSE(keeps_relay());
+}
+
+TEST_F(RelaySelectorTest, SendersOfSingleRequestsDoNotShrinkTheBatchesOfOthers) {
+  const auto record_batches = [this](std::uint64_t first, std::uint64_t last, int request_count) {
+    for (std::uint64_t relay = first; relay <= last; ++relay)
+      selector_.RecordBatch(NodeId{relay}, /*busy_percent=*/0, request_count);
+  };
+  record_batches(1, 32, /*request_count=*/10);
+  const std::size_t max_bytes = selector_.GetMaxBatchBytes();
+  record_batches(33, 400, /*request_count=*/1);
+  EXPECT_EQ(selector_.GetMaxBatchBytes(), max_bytes);
+  record_batches(33, 64, /*request_count=*/10);
+  EXPECT_EQ(selector_.GetMaxBatchBytes(), max_bytes / 2);
 }
 
 }  // namespace

@@ -38,6 +38,9 @@ constexpr std::uint64_t kRequestsPerMove = 16;
 // A saturated relay also delays the requests of its own groups.
 constexpr std::uint32_t kSaturatedRelayPercent = 90;
 constexpr std::uint64_t kRequestsPerUrgentMove = 2;
+// A node that is busier than this, and than the mean by the margin, keeps its clients relaying.
+constexpr std::uint32_t kMaxConnectingBusyPercent = 80;
+constexpr std::uint32_t kConnectingMarginPercent = 10;
 // A group needs relays above all three thresholds.
 constexpr double kMinRequestsPerSecond = 600;
 constexpr double kMinRatioToMeanNode = 2;
@@ -77,8 +80,9 @@ void RelaySelector::RecordRequest(GroupId group, std::uint64_t client_id, Reques
     reply.clear_retry_after_ms();
   if (!traffic.relays.empty()) return AssignRelays(traffic, client_id, origin, reply);
   // A new leader or owner keeps its predecessor's relays until it has measured the traffic.
-  reply.set_keeps_relay(traffic.relayed_count > 1 &&
-                        traffic.window_count < kReleaseDelay / kWindow);
+  const bool is_unmeasured =
+      traffic.relayed_count > 1 && traffic.window_count < kReleaseDelay / kWindow;
+  reply.set_keeps_relay(is_unmeasured || (defers_connections_ && origin.relay != NodeId{}));
 }
 
 void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t client_id,
@@ -141,8 +145,9 @@ const Peer* RelaySelector::SelectLessBusyRelay(const std::vector<Peer>& relays,
   return is_less_busy && target.id != context_.membership.self().peer.id ? &target : nullptr;
 }
 
-void RelaySelector::RecordBatch(NodeId relay, std::uint32_t busy_percent) {
+void RelaySelector::RecordBatch(NodeId relay, std::uint32_t busy_percent, int request_count) {
   last_batch_times_[relay] = context_.runtime.Now();
+  if (request_count > 1) last_combined_batch_times_[relay] = context_.runtime.Now();
   contacts_[relay] = {context_.runtime.Now(), busy_percent};
 }
 
@@ -162,8 +167,12 @@ Duration RelaySelector::GetBatchInterval() const {
 std::size_t RelaySelector::GetMaxBatchBytes() const {
   // A node with spare CPU time has no queue to bound, and must not hide its demand from placement.
   const double factor = std::max(1.0, 10 * (1 - context_.runtime.GetLoad().busy_fraction));
-  return static_cast<std::size_t>(factor * kBatchBytesOfAllRelays) /
-         std::max<std::size_t>(1, last_batch_times_.size());
+  // Any node may relay a client's first write. Such senders need no share, and hundreds of them
+  // would leave the relays of a hot group a few requests per batch.
+  const std::size_t share_count =
+      std::max({std::size_t{1}, last_combined_batch_times_.size(),
+                std::min(last_batch_times_.size(), kMaxRelayLimit / 2)});
+  return static_cast<std::size_t>(factor * kBatchBytesOfAllRelays) / share_count;
 }
 
 bool RelaySelector::NeedsRelays(GroupId group, const GroupTraffic& traffic, Duration window) const {
@@ -176,10 +185,24 @@ bool RelaySelector::NeedsRelays(GroupId group, const GroupTraffic& traffic, Dura
          (is_relayed || !HasTypicalWriteRate(context_.buckets, group));
 }
 
+// A relayed write costs its leader no more than a direct one, so only the relays would gain from
+// the handshakes. If all nodes are busy, the relaying is a cause of that, and must end.
+bool RelaySelector::ShouldDeferConnections() const {
+  const std::uint32_t busy_percent = context_.runtime.GetLoad().GetBusyPercent();
+  if (!context_.runtime.network().UsesTls() || busy_percent <= kMaxConnectingBusyPercent)
+    return false;
+  const auto& nodes = context_.membership.nodes();
+  std::size_t total_percent = 0;
+  for (const auto& [id, node] : nodes) total_percent += node.load.busy_percent;
+  return busy_percent > total_percent / nodes.size() + kConnectingMarginPercent;
+}
+
 void RelaySelector::FinishWindow(TimePoint now) {
+  defers_connections_ = ShouldDeferConnections();
   const Duration elapsed = now - std::exchange(window_start_, now);
   const auto is_old = [now](const auto& entry) { return now - entry.second > 4 * kWindow; };
   std::erase_if(last_batch_times_, is_old);
+  std::erase_if(last_combined_batch_times_, is_old);
   std::erase_if(contacts_,
                 [now](const auto& entry) { return now - entry.second.time > kWindow * 3 / 2; });
   std::erase_if(groups_, [](const auto& entry) { return entry.second.request_count == 0; });

@@ -30,7 +30,7 @@ class RelaySelector {
   // `reply`.
   void RecordRequest(GroupId group, std::uint64_t client_id, RequestOrigin origin, TimePoint now,
                      Duration latency, wire::WriteReply& reply);
-  void RecordBatch(NodeId relay, std::uint32_t busy_percent);
+  void RecordBatch(NodeId relay, std::uint32_t busy_percent, int request_count);
   // Returns whether this node currently assigns the clients of `group` to relays.
   bool HasRelays(GroupId group) const;
   // Returns the time between one relay's batches that limits this node's total rate of batches.
@@ -63,6 +63,8 @@ class RelaySelector {
                     wire::WriteReply& reply) const;
   const Peer* SelectLessBusyRelay(const std::vector<Peer>& relays, RequestOrigin origin) const;
   bool NeedsRelays(GroupId group, const GroupTraffic& traffic, Duration window) const;
+  // Returns whether relayed clients should wait with their TLS handshakes.
+  bool ShouldDeferConnections() const;
   void FinishWindow(TimePoint now);
   // Returns whether the group uses fewer relays than it could.
   bool UpdateRelays(GroupId group, GroupTraffic& traffic, TimePoint now) const;
@@ -73,11 +75,13 @@ class RelaySelector {
   const NodeContext& context_;
   DelegateLister list_delegates_;
   TimePoint window_start_;
-  bool has_limited_relays_ = false;         // Of every group that has relays.
+  bool has_limited_relays_ = false;  // Of every group that has relays.
+  bool defers_connections_ = false;
   double min_rate_;                         // In requests per second, as of the last window.
   std::map<GroupId, GroupTraffic> groups_;  // Those with a request in this or the last window.
-  // Both hold recent times only. A contact is a batch or the answer to a ping.
+  // These hold recent times only. A contact is a batch or the answer to a ping.
   std::map<NodeId, TimePoint> last_batch_times_;
+  std::map<NodeId, TimePoint> last_combined_batch_times_;  // Of those with several requests.
   std::map<NodeId, Contact> contacts_;
   CallbackGuard guard_;
 };
