@@ -124,6 +124,28 @@ TEST_F(WriteRelayTest, TlsClientRelaysWritesUntilItHasConnectedToEachLeader) {
   EXPECT_EQ(CountProbes("client.connection_postponed"), postponed_count);
 }
 
+TEST_F(WriteRelayTest, OnlySlowLookupsMakeANodeSkipPolls) {
+  ASSERT_NO_FATAL_FAILURE(FillLargeCluster());
+  for (int index = 0; index < 10; ++index) loads_.emplace_back(*cluster_, 100, /*route_count=*/500);
+  cluster_->world().RunFor(seconds(3));
+  cluster_->machine(0).Pause();
+  cluster_->world().RunFor(seconds(2));
+  cluster_->machine(0).Resume();
+  EXPECT_GT(CountProbes("client.leader_polled"), 0);
+  EXPECT_EQ(CountProbes("lookup.poll_skipped"), 0);
+
+  constexpr Duration kLatency = std::chrono::milliseconds(70);
+  cluster_->world().network().SetConditions({.min_latency = kLatency, .max_latency = kLatency});
+  cluster_->world().RunFor(seconds(2));
+  cluster_->machine(1).Pause();
+  cluster_->world().RunFor(seconds(6));
+  EXPECT_GT(CountProbes("lookup.poll_skipped"), 0);
+  for (RouteLoad& load : loads_) {
+    load.Stop();
+    EXPECT_EQ(load.failed_count(), 0) << load.last_error().ToString();
+  }
+}
+
 TEST_F(WriteRelayTest, RelayingEndsWithTheLoad) {
   ASSERT_NO_FATAL_FAILURE(StartHotLoad());
   ExpectEveryInsertStored();

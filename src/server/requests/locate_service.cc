@@ -45,7 +45,10 @@ void LocateService::AnswerPoll(const wire::LocateRequest& request, ReplyToken to
     if (!reply) return context_.transport.ReplyError(token, reply.error());
     context_.transport.Reply(token, *reply, {});
   };
-  lookups_.FindOwner({GroupId{request.group()}, request.key()}, request.header(), send_reply);
+  // A delegate cannot tell why another node asks.
+  const bool is_poll = request.header().forwards() == 0;
+  lookups_.FindOwner({GroupId{request.group()}, request.key(), is_poll}, request.header(),
+                     send_reply);
 }
 
 // The sender needs the group's leader now, and the index page may have failed with the old one.

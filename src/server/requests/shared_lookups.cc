@@ -26,6 +26,10 @@ constexpr Duration kActiveLeaderReplyLifetime = milliseconds(100);
 // Queries that keep arriving under an active leader show an overload, which they would deepen.
 constexpr int kMaxActiveLeaderExtensions = 3;
 constexpr Duration kPageReplyLifetime = milliseconds(250);
+// While look-ups are faster than this, every poll may start one.
+constexpr Duration kMaxPromptLatency = milliseconds(30);
+constexpr int kLatenciesPerPoll = 2;
+constexpr Duration kMaxUnacknowledgedTime = milliseconds(200);
 
 // A request of this node itself, whose reply goes to a callback.
 class LocalLocate final : public ForwardedLocate {
@@ -85,9 +89,16 @@ bool SharedLookups::HasLookup(const Query& query) const {
 
 void SharedLookups::FindOwner(Query query, const wire::RequestHeader& header, Completion done) {
   const LookupId id = GetLookupId(query);
+  if (query.is_poll && !lookups_.contains(id) && !TryAdmitPoll(query.group)) {
+    context_.runtime.HitProbe("lookup.poll_skipped");
+    Lookup skipped;
+    skipped.reply.emplace().set_is_leader_active(true);
+    return done(MakeAnswer(skipped, query));
+  }
   Lookup& lookup = lookups_[id];
   const bool is_first = lookup.query_count++ == 0;
   if (is_first) {
+    lookup.start_time = context_.runtime.Now();
     *lookup.request.mutable_header() = header;
     lookup.request.mutable_header()->set_timeout_ms(kRequestTimeout.count());
     lookup.request.set_key(query.key);
@@ -99,6 +110,31 @@ void SharedLookups::FindOwner(Query query, const wire::RequestHeader& header, Co
   lookup.waiters.emplace_back(std::move(query), std::move(done));
   ++waiter_count_;
   if (is_first) StartRound(id);
+}
+
+// If all nodes are slow, every write is late, and a look-up for each would take more packets than
+// the writes do. Polls then start look-ups at a rate that falls with their latency, and gossip
+// reports most new leaders.
+bool SharedLookups::TryAdmitPoll(GroupId group) {
+  const Duration latency = std::max(mean_latency_, context_.runtime.GetLoad().queue_delay);
+  const std::optional<GroupRoute> route = locator_.adjustments().FindRoute(group);
+  if (latency < kMaxPromptLatency || !route) return true;
+  const TimePoint now = context_.runtime.Now();
+  const auto& nodes = context_.membership.nodes();
+  const auto leader = nodes.find(route->leader);
+  if (leader == nodes.end() || !leader->second.up ||
+      context_.transport.IsUnacknowledgedSince(leader->second.peer, now - kMaxUnacknowledgedTime)) {
+    return true;
+  }
+  if (now < next_poll_time_) return false;
+  next_poll_time_ = now + kLatenciesPerPoll * latency;
+  return true;
+}
+
+void SharedLookups::RecordLatency(Duration latency) {
+  constexpr int kSmoothedSampleCount = 4;
+  mean_latency_ +=
+      (std::min<Duration>(latency, kRequestTimeout) - mean_latency_) / kSmoothedSampleCount;
 }
 
 void SharedLookups::StartRound(const LookupId& id) {
@@ -218,6 +254,7 @@ void SharedLookups::HandleReply(const LookupId& id, const wire::LocateReply& rep
   // A broadcast is the last resort. If it found no owner of the look-up's key, further rounds would
   // only fail the waiters for other keys too.
   if (reply.header().adjustment().routes().empty() && !reply.header().broadcast()) return;
+  if (reply.is_leader_active()) RecordLatency(context_.runtime.Now() - lookup.start_time);
   lookup.reply = reply;
   const Duration group_lifetime =
       reply.is_leader_active() ? kActiveLeaderReplyLifetime : kElectionReplyLifetime;

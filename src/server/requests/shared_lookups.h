@@ -19,6 +19,8 @@ class SharedLookups {
   struct Query {
     GroupId group{};  // The client's presumed owner of `key`. If zero, the index is asked.
     std::string key;
+    // The only reason for the query is a late reply, so the known route may answer it.
+    bool is_poll = false;
   };
   // The IAM has the route of the query's group, and a bucket only if it contains the key.
   using Completion = Callback<Result<wire::LocateReply>>;
@@ -39,6 +41,7 @@ class SharedLookups {
   struct Lookup {
     wire::LocateRequest request;
     std::vector<std::pair<Query, Completion>> waiters;
+    TimePoint start_time;
     int round_count = 0;
     int query_count = 0;
     // Without a header, if the followers are backlogged.
@@ -47,6 +50,9 @@ class SharedLookups {
   };
 
   LookupId GetLookupId(const Query& query) const;
+  // Returns whether a poll may start a look-up of `group` now.
+  bool TryAdmitPoll(GroupId group);
+  void RecordLatency(Duration latency);
   void StartRound(const LookupId& id);
   // Returns whether the queries to all followers of `group` have been delivered, but are overdue.
   bool AreFollowersBacklogged(GroupId group) const;
@@ -68,6 +74,8 @@ class SharedLookups {
   // The send times of unanswered queries. A node gets one at a time for each group.
   std::map<std::pair<GroupId, NodeId>, TimePoint> pending_queries_;
   std::size_t waiter_count_ = 0;
+  Duration mean_latency_{};  // Of the look-ups that found an active leader.
+  TimePoint next_poll_time_;
 };
 
 // Returns a reply with the entries of this node's index page, if one of them contains the key.

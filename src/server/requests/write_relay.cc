@@ -208,7 +208,7 @@ void WriteRelay::LookUpLeader(const Destination& destination) {
                                   kLookupsPerLeaderSilence);
   if (!lookups_.CanAnswer(destination.first)) return;
   lookups_.FindOwner(
-      {destination.first, queue.key}, wire::RequestHeader(),
+      {.group = destination.first, .key = queue.key, .is_poll = true}, wire::RequestHeader(),
       [this, destination](const Result<wire::LocateReply>& answer) {
         const auto has_new_leader = [&](const wire::Route& route) {
           return GroupId{route.group()} == destination.first && route.leader() != 0 &&
