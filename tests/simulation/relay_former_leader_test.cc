@@ -117,14 +117,5 @@ TEST_F(RelayFormerLeaderTest, LookupPrecedesTheRefusal) {
   EXPECT_EQ(world_.GetProbeCount("relay.cut_off"), 0);
 }
 
-TEST_F(RelayFormerLeaderTest, RelayProbesTheLinkToALeaderThatDoesNotReply) {
-  DropRelayFrames([](MessageType type) { return type == MessageType::kRelayWrites; });
-  StartRelayedPut(former_route_.leader, [](const Result<Incoming>& /*reply*/) {});
-  world_.RunFor(450ms);
-  EXPECT_EQ(world_.GetProbeCount("transport.link_probed"), 0);
-  world_.RunFor(450ms);
-  EXPECT_EQ(world_.GetProbeCount("transport.link_probed"), 1);
-}
-
 }  // namespace
 }  // namespace rpstore

@@ -192,7 +192,7 @@ void WriteRelay::ScheduleLookup(const Destination& destination, Duration delay) 
 }
 
 void WriteRelay::LookUpLeader(const Destination& destination) {
-  Queue& queue = queues_.at(destination);
+  const Queue& queue = queues_.at(destination);
   if (queue.sent_batches.empty()) return;
   // A former leader may have failed long ago. The look-ups get time to name its successor, since a
   // refusal makes the client leave this relay.
@@ -202,8 +202,6 @@ void WriteRelay::LookUpLeader(const Destination& destination) {
       context_.transport.IsUnacknowledgedSince(queue.leader, now - kMaxUnacknowledgedTime)) {
     return RefuseCutOffQueue(destination);
   }
-  queue.link_probe.SendIfDue(context_.runtime, context_.transport, queue.leader,
-                             queue.sent_batches.begin()->second.front().send_time);
   ScheduleLookup(destination, std::max(GetMaxLeaderSilence(), (now - enqueue_time) / 2) /
                                   kLookupsPerLeaderSilence);
   if (!lookups_.CanAnswer(destination.first)) return;

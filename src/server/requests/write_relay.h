@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "node_context/node_context.h"
-#include "protocol/link_probe.h"
 #include "server/requests/relay.pb.h"
 #include "server/requests/shared_lookups.h"
 
@@ -53,7 +52,6 @@ class WriteRelay {
     std::size_t max_batch_bytes = std::size_t{16} << 10;  // Until the leader has answered.
     std::unique_ptr<Timer> send_timer;
     std::unique_ptr<Timer> lookup_timer;
-    LinkProbe link_probe;
   };
 
   // Refuses `request` with an IAM if `image_` has a newer owner of its key than `group`.
