@@ -84,6 +84,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [home-node](home-node.md): Fewer connections in a cold start with TLS, and why relays' batches are small.
 - [write-relays](write-relays.md): Relays that batch a hot group's small writes.
 - [relay-count](relay-count.md): Relays only where they combine writes.
+- [cold-start](cold-start.md): Who connects when with TLS, and what throttled hot groups meanwhile.
 - [saturated-groups](saturated-groups.md): Which messages kept a saturated group saturated, and when a slowed leader hands over.
 - [hot-route-recovery](hot-route-recovery.md): Why a hot route stayed overloaded after a cold start.
 - [spread-policy](spread-policy.md): When to spread and gather a tail, and the relays that this needed.
