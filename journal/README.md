@@ -130,6 +130,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [scan-variants](scan-variants.md): Codecs and transfer strategies on separate machines.
 - [wide-scans](wide-scans.md): Scans of hundreds of groups.
 - [server-filters](server-filters.md): Filters, projection and counts on encoded columns, and their cost to other scans.
+- [synchronized-stalls](synchronized-stalls.md): Stalls that all nodes share, and the slow scans that they caused.
 - [hot-tail-scans](hot-tail-scans.md): Scans that meet a split or a move.
 
 ## Interfaces and operator commands
@@ -176,6 +177,8 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [fleet-0.5.0-results](fleet-0.5.0-results.md): The figures of 0.5.0 on 60 to 450 servers.
 - [slow-servers](slow-servers.md): Slowing the replicas of the busiest route on real machines.
 - [fleet-with-tls](fleet-with-tls.md): Where the time goes on separate machines with TLS, against a probe that hedges and takes over.
+- [fleet-without-amplification](fleet-without-amplification.md): The largest cluster again, after the work on saturated servers.
+- [real-size](real-size.md): 200 million records on each server, with retention, cold scans and a rebuild.
 - [fleet-model](fleet-model.md): Reproducing the fleet's overloads in the simulator.
 
 ## Bugs
