@@ -163,11 +163,12 @@ TimePoint ScanHedger::GetFailureTime(const PendingRequest& request) const {
       call.GetWaitStartTime() + GetLateDelay(request, HedgePolicy::kMaxDoublings);
   const ReplicaSelector& replicas = context_.reads.replicas;
   const NodeId awaited = call.GetAwaitedPeer().id;
+  const ReplicaSelector::PeerList spare_replicas =
+      replicas.ListSpareReplicas(call.plan().group, awaited);
   const auto is_saturated = [&](const Peer* peer) { return replicas.IsSaturated(peer->id); };
   // The request is then only queued, and retries would sustain the overload.
   const bool is_group_overloaded =
-      replicas.IsSaturated(awaited) &&
-      std::ranges::all_of(replicas.ListSpareReplicas(call.plan().group, awaited), is_saturated);
+      replicas.IsSaturated(awaited) && std::ranges::all_of(spare_replicas, is_saturated);
   return is_group_overloaded ? std::max(time, call.times().send_time + timeout_ / 2) : time;
 }
 
