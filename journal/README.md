@@ -126,6 +126,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [small-replies](small-replies.md): The bytes of a small scan.
 - [large-scans](large-scans.md): The slowest scans of 50,000 records.
 - [early-hedges](early-hedges.md): Early hedges and their budget, takeover, one barrier per scan, receive windows and forwards.
+- [synchronized-stalls](synchronized-stalls.md): Idle connections and timers that stalled all nodes at once, and hedge variants that gained too little.
 - [slow-machines](slow-machines.md): Why hedges did not hide one slow machine; the log exchange, its model and two stale reads.
 - [scan-variants](scan-variants.md): Codecs and transfer strategies on separate machines.
 - [wide-scans](wide-scans.md): Scans of hundreds of groups.
