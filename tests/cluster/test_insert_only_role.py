@@ -63,6 +63,8 @@ def test_bulk_loads_insert_but_do_not_overwrite(tls_cluster, certificates, tmp_p
     tls_cluster.run_command("erase-range", "--prefix", "bulk/", "--yes")
     for command in ["import", path], ["restore", tmp_path / "backup"]:
         assert "permission_denied" in run_rpstore(*command, "--overwrite", *options).stderr
+    result = run_rpstore("restore", tmp_path / "backup", "--route", "bulk", *options)  # It reads.
+    assert result.returncode == 3 and "permission_denied" in result.stderr
     assert tls_cluster.run_command("scan", "--prefix", "bulk/", "--count").stdout == "0\n"
     run_rpstore("restore", tmp_path / "backup", *options, check=True)
     assert tls_cluster.run_command("scan", "--prefix", "bulk/", "--count").stdout == "40000\n"
