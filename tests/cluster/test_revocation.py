@@ -134,6 +134,18 @@ def test_operator_cannot_lock_out_itself_or_the_nodes(start_tls_cluster, certifi
     assert all(is_refused_as_revoked(node, certificates["admin"]) for node in cluster.nodes)
 
 
+def test_certificate_of_another_authority_is_refused(start_tls_cluster, certificates, tmp_path):
+    cluster = start_tls_cluster()
+    same_name = issue_certificates(tmp_path / "staging", ["reader"])["reader"]
+    result = cluster.run_command("cert", "revoke", same_name, check=False)
+    assert result.returncode == 2 and "no authority" in result.stderr, result
+    assert list_revoked_names(cluster) == []
+    with (certificates["admin"] / "ca.crt").open("a") as authorities:
+        authorities.write((same_name / "ca.crt").read_text())
+    cluster.run_command("cert", "revoke", same_name)
+    assert list_revoked_names(cluster) == ["test-reader"]
+
+
 def test_open_writer_is_refused_and_stores_nothing_more(start_tls_cluster, certificates):
     cluster = start_tls_cluster()
     directory = certificates["writer"]

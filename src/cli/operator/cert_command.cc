@@ -94,11 +94,17 @@ Result<CertificateSummary> FindBusyCertificate(Client& client, const std::string
       certificate_id);
 }
 
-Status RevokeCertificate(Client& client, std::string path) {
+Status RevokeCertificate(const ConnectionFlags& connection, std::string path) {
+  if (connection.tls_directory.empty())
+    return {StatusCode::kInvalidArgument, "`cert revoke` needs --tls-dir, and a cluster with TLS"};
+  const Result<std::unique_ptr<Client>> opened = connection.OpenClient();
+  if (!opened) return opened.error();
+  Client& client = **opened;
   std::error_code ignored;
   if (std::filesystem::is_directory(path, ignored)) path += fmt::format("/{}", kCertificateFile);
   const Result<CertificateSummary> certificate =
-      IsCertificateId(path) ? FindBusyCertificate(client, path) : ReadCertificateSummary(path);
+      IsCertificateId(path) ? FindBusyCertificate(client, path)
+                            : ReadCertificateSummary(path, connection.tls_directory);
   if (!certificate) return certificate.error();
   nlohmann::json result;
   const Status status = CallAdmin(client, "cert-revoke",
@@ -140,9 +146,10 @@ void AddRevocationCommands(Command& cert) {
   revoke.AddRequiredOption("certificate", path.get(),
                            "Its TLS directory, its file, such as the copy in the authority's "
                            "issued/, or its id among the busiest clients of `status`");
-  SetClientAction(
-      revoke, [path](Client& client) { return RevokeCertificate(client, *path); },
-      kSurveyCommandTimeout);
+  auto connection = std::make_shared<ConnectionFlags>();
+  connection->timeout = kSurveyCommandTimeout;
+  connection->AddTo(revoke);
+  revoke.SetAction([connection, path] { return RevokeCertificate(*connection, *path); });
 
   Command list = cert.AddSubcommand("list-revoked", "List the revoked certificates");
   auto prints_json = std::make_shared<bool>();

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -142,6 +143,30 @@ Status WriteIssuedCopy(const std::string& authority_directory, std::string name,
       credential);
 }
 
+// `file` holds the intermediate authorities, if any. Ignores the validity period, since a
+// certificate may become valid later.
+Status VerifyIssuer(X509* certificate, BIO* file, const std::string& authority_path) {
+  const std::shared_ptr<STACK_OF(X509)> chain(
+      sk_X509_new_null(), [](STACK_OF(X509) * stack) { sk_X509_pop_free(stack, X509_free); });
+  while (X509* intermediate = PEM_read_bio_X509(file, nullptr, nullptr, nullptr))
+    RP_CHECK(sk_X509_push(chain.get(), intermediate) > 0);
+  ERR_clear_error();  // The end of `file`.
+  const std::shared_ptr<X509_STORE> store(X509_STORE_new(), X509_STORE_free);
+  const std::shared_ptr<X509_STORE_CTX> verifier(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  X509_STORE_set_flags(store.get(), X509_V_FLAG_PARTIAL_CHAIN | X509_V_FLAG_NO_CHECK_TIME);
+  if (X509_STORE_load_file(store.get(), authority_path.c_str()) != 1 ||
+      X509_STORE_CTX_init(verifier.get(), store.get(), certificate, chain.get()) != 1) {
+    return MakeStatus(StatusCode::kInvalidArgument, "cannot read {}: {}", authority_path,
+                      TakeOpenSslError());
+  }
+  if (X509_verify_cert(verifier.get()) == 1) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument,
+                    "no authority in {} has issued it ({}); if the nodes trust a further "
+                    "authority, append it to that file",
+                    authority_path,
+                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
+}
+
 std::string FormatAlternativeName(const std::string& host) {
   const std::shared_ptr<ASN1_OCTET_STRING> address(a2i_IPADDRESS(host.c_str()),
                                                    ASN1_OCTET_STRING_free);
@@ -206,7 +231,8 @@ Status IssueCertificate(const std::string& authority_directory, const Certificat
   return WriteCertificate(output_directory + "/" + kAuthorityCertificateFile, *authority);
 }
 
-Result<CertificateSummary> ReadCertificateSummary(const std::string& path) {
+Result<CertificateSummary> ReadCertificateSummary(const std::string& path,
+                                                  const std::string& tls_directory) {
   const std::shared_ptr<BIO> file(BIO_new_file(path.c_str(), "r"), BIO_free);
   const std::shared_ptr<X509> certificate(
       file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
@@ -216,6 +242,9 @@ Result<CertificateSummary> ReadCertificateSummary(const std::string& path) {
   }
   const std::optional<Role> role = GetCertificateRole(certificate.get());
   if (!role) return MakeError(StatusCode::kInvalidArgument, "the certificate {} has no role", path);
+  const Status status =
+      VerifyIssuer(certificate.get(), file.get(), tls_directory + "/" + kAuthorityCertificateFile);
+  if (!status.ok()) return MakeError(status.AddContext(path));
   return CertificateSummary{GetCertificateId(certificate.get()),
                             GetCertificateName(certificate.get()), *role};
 }

@@ -34,7 +34,8 @@ struct CertificateSummary {
 };
 
 // Reads the first certificate of the PEM file `path`. Fails with kInvalidArgument if there is none,
-// or it has no role.
-Result<CertificateSummary> ReadCertificateSummary(const std::string& path);
+// it has no role, or no authority that `tls_directory` trusts has issued it.
+Result<CertificateSummary> ReadCertificateSummary(const std::string& path,
+                                                  const std::string& tls_directory);
 
 }  // namespace rpstore
