@@ -30,3 +30,7 @@ A killed and a paused leader of the busiest route failed no request. No answer w
 
 The median server was 58% busy, 14% in rpstore. A tenth of the servers lost over 27% of their time to their hosts, and two dispatchers of `any-route` over half.
 The probe itself missed 50 ms for the largest class. But on the quiet dispatchers it had 7 to 13 and 30 to 48, against 49 to 62 and 74 to 176 for scans, so most of that gap is rpstore's.
+
+## Second run
+
+Question: do the paced closing of idle connections and the cheaper cold start, which only the model has measured, close that gap and end the failures of cold starts and of a zone's crash? Both depend on over a million connections, and on the cost of a packet on these machines.
