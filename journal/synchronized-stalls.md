@@ -47,7 +47,7 @@ The fleet model, with its steal slices changed to between 2 and 100 ms and a thr
     contended-small --servers 30 --suspension-rate 0.7 --slow-period-rate 0.007 --duration 36 --warmup 6 --scan-rate 240 --insert-rate 3000 \
         --slowdown 1 --speed-ratio 1.5 --writers 30 --ramp-up 1 --dispatchers 4 --set bucket-capacity 32MiB
 
-In a sample of 14 large scans over 45 ms, 11 had a group with two replicas suspended at once. The other three waited in CPU queues. A read needs two of three replicas, so no hedge delay changes the former.
+In a sample of 14 large scans over 45 ms, 10 had a group with two replicas suspended at once. The others waited in CPU queues, some after a single stall. A read needs two of three replicas, so no hedge delay changes the former.
 The probe needs one machine, and picks it at random, while scans go mostly to the busiest ones. On the 408 servers, the busiest route had a quarter of the logged slow scans, and three servers that often delayed it had 40 to 51% steal time.
 
 | Variant, geometric mean of 4 seeds | p99, ms | Hedges |
