@@ -221,7 +221,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [replay-exceeds-memory-limit](bugs/replay-exceeds-memory-limit.md): The first start with a lower memory limit loads the whole log of the previous run (open).
 - [restart-drops-unwritten-copy](bugs/restart-drops-unwritten-copy.md): A restart loses a retained copy that the disk has refused (partly fixed).
 - [retention-unconfirmed-in-outage](bugs/retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
-- [reverted-group-hides-changes](bugs/reverted-group-hides-changes.md): After all disks of a group were reverted, a window misses new writes (open).
+- [reverted-group-hides-changes](bugs/reverted-group-hides-changes.md): After all disks of a group were reverted, a window misses new writes (partly fixed).
 - [shrink-fails-idle-clients](bugs/shrink-fails-idle-clients.md): After a large shrink, an idle client's first read can spend its timeout on powered-off machines (open).
 - [slow-link-streams-fail](bugs/slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).
 - [slow-voter-blocks-reboot](bugs/slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election (partly fixed).

@@ -24,6 +24,8 @@ Instead the leader answers with the committed value, and the follower names that
 
 If the clock cannot be advanced for a second, the replica answers with its old value. That is safe, and makes the next window repeat records.
 
+Once the clock is above 0, each new leader also logs it before its first write, since [a reverted log](bugs/reverted-group-hides-changes.md) takes the clock back below issued cursors.
+
 ## Erasures
 
 Compaction drops tombstones at different times on each replica, so a single erased key is listed like a range. A full list joins its two oldest intervals into their hull, with the later time.

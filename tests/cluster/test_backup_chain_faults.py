@@ -26,10 +26,8 @@ def test_increment_after_a_missing_part_is_full(cluster, tmp_path, first_options
     assert scan_records(cluster) == records
 
 
-def test_increment_after_all_disks_were_reverted_has_the_new_records(start_cluster, tmp_path):
-    cluster = start_cluster()
-    target = tmp_path / "chain"
-    cluster.run_command("backup", target, "--incremental")
+def revert_all_disks_after_a_backup(cluster, target, tmp_path):
+    """Copies the data directories, extends the chain `target`, and restarts on the copies."""
     for node in cluster.nodes:
         node.stop()
     for node in cluster.nodes:
@@ -45,13 +43,31 @@ def test_increment_after_all_disks_were_reverted_has_the_new_records(start_clust
         (tmp_path / f"copy{node.index}").rename(node.data_directory)
         node.start()
     cluster.wait_until_healthy()
+
+
+def test_increment_after_all_disks_were_reverted_has_the_new_records(start_cluster, tmp_path):
+    cluster = start_cluster()
+    target = tmp_path / "chain"
+    cluster.run_command("backup", target, "--incremental")
+    revert_all_disks_after_a_backup(cluster, target, tmp_path)
+    cluster.run_command("put", "R17/new", "value")
+    cluster.run_command("changes")  # Another window advances the clock first.
+    cluster.run_command("backup", target, "--incremental")
+    cluster.run_command("backup", target)
+    assert [int(point[3]) for point in list_points(target)] == [0, 0, 1, 1]
+
+
+def test_increment_after_a_reversion_to_before_the_first_window(start_cluster, tmp_path):
+    cluster = start_cluster()
+    target = tmp_path / "chain"
+    revert_all_disks_after_a_backup(cluster, target, tmp_path)
     cluster.run_command("put", "R17/new", "value")
     cluster.run_command("backup", target, "--incremental")
     cluster.run_command("backup", target)
     record_counts = [int(point[3]) for point in list_points(target)]
-    assert record_counts[3] == 1
+    assert record_counts[2] == 1
     with known_bug("reverted-group-hides-changes"):
-        assert record_counts[2] == 1
+        assert record_counts[1] == 1
 
 
 def test_many_erasures_leave_the_lost_records_in_the_chain(start_cluster, tmp_path):

@@ -106,6 +106,45 @@ TEST_F(ChangeWindowTest, OneWrongClockRepeatsNothing) {
   }
 }
 
+TEST_F(ChangeWindowTest, NewLeaderLogsNoClockBeforeTheFirstWindow) {
+  const NodeId successor = cluster_.node_id(cluster_.FindReplicaNodes("key000001").back());
+  cluster_.FindLeader("key000001")->replica().TransferLeadership(successor);
+  world_.RunFor(1s);
+  ASSERT_EQ(cluster_.node_id(cluster_.FindReplicaNodes("key000001").front()), successor);
+  EXPECT_EQ(world_.GetProbeCount("changes.clock_raised"), 0);
+}
+
+TEST_F(ChangeWindowTest, NewLeaderLogsTheMedianOfTheClocks) {
+  ExpectExactWindow(mirror_);
+  const CommitTime window_time = cluster_.FindLeader("key000001")->GetCommitTime();
+  world_.RunFor(60s);
+  const std::size_t successor = cluster_.FindReplicaNodes("key000001").back();
+  cluster_.machine(successor).JumpWallClock(2h);
+  cluster_.FindLeader("key000001")->replica().TransferLeadership(cluster_.node_id(successor));
+  world_.RunFor(1s);
+  ASSERT_EQ(cluster_.FindReplicaNodes("key000001").front(), successor);
+  EXPECT_NEAR(cluster_.FindLeader("key000001")->GetCommitTime() - window_time, 60'000, 2000);
+}
+
+// The survivors' clocks disagree, so the write arrives while the leader waits for a third sample.
+TEST_F(ChangeWindowTest, FirstWriteOfATermIsAboveTheCursorOfALostLog) {
+  ExpectExactWindow(mirror_);
+  client::ChangeCursor cursor = client::DecodeCursor(mirror_.cursor()).value();
+  cursor.min_commit_time += 50'000;
+  world_.RunFor(60s);
+  const std::vector<std::size_t> nodes = cluster_.FindReplicaNodes("key000001");
+  cluster_.machine(nodes[1]).JumpWallClock(-2min);
+  world_.network().IsolateMachine(cluster_.machine(nodes[0]));
+  while (cluster_.FindReplicaNodes("key000001").empty() ||
+         cluster_.FindReplicaNodes("key000001").front() == nodes[0]) {
+    world_.RunFor(1ms);
+  }
+  ASSERT_TRUE(client_.Put("key000001", "new").ok());
+  ChangeMirror mirror(client_, {.cursor = client::EncodeCursor(cursor)});
+  ASSERT_TRUE(mirror.ApplyWindow().ok());
+  EXPECT_EQ(mirror.counts().record_count, 1);
+}
+
 TEST_F(ChangeWindowTest, MissesNothingAfterAllClocksAreSetBack) {
   ExpectExactWindow(mirror_);
   for (std::size_t index = 0; index < cluster_.node_count(); ++index) {

@@ -15,6 +15,7 @@ constexpr Duration kMinProposalInterval = milliseconds(20);
 constexpr Duration kSampleInterval = milliseconds(1000);
 constexpr Duration kSampleTimeout = milliseconds(500);
 constexpr Duration kMaxSampleAge = 5 * kSampleInterval;
+constexpr CommitTime kMaxAgreeingOffsetMs = 1000;
 constexpr std::size_t kMaxCalls = 4096;
 
 CommitTime ToCommitTime(std::uint64_t time_us) { return std::min(time_us / 1000, kMaxCommitTime); }
@@ -34,6 +35,12 @@ void ClockLogger::AdvanceClock(Callback<Result<CommitTime>> done) {
   ProposeIfDue();
 }
 
+void ClockLogger::RaiseClockForTerm(Task done) {
+  on_term_clock_proposed_ = std::move(done);
+  SampleMemberClocks();
+  ProposeTermClockIfDue();
+}
+
 void ClockLogger::SampleMemberClocks() {
   HostContext& host = context_.host;
   if (host.runtime.Now() < next_sample_time_) return;
@@ -50,6 +57,7 @@ void ClockLogger::SampleMemberClocks() {
       if (wire::ClockReading reading; reply && reply->ParseBody(reading)) {
         samples_[id] = {ToCommitTime(reading.time_us()), context_.host.runtime.Now()};
       }
+      ProposeTermClockIfDue();
       ProposeIfDue();
     };
     host.transport.Call(member, MessageType::kReadClock, wire::ClockReading(), {}, kSampleTimeout,
@@ -99,6 +107,27 @@ void ClockLogger::ProposeIfDue() {
     status.ok() ? CompleteCalls(context_.state.commit_time) : CompleteCalls(MakeError(status));
   }));
   runtime.HitProbe("changes.clock_proposed");
+}
+
+void ClockLogger::ProposeTermClockIfDue() {
+  if (!on_term_clock_proposed_) return;
+  const std::vector<CommitTime> times = ListWallTimes(kMaxSampleAge);
+  // Two clocks that agree suffice, so a member that is down does not delay the writes.
+  const bool is_agreed = times.size() > 1 && times.back() - times.front() <= kMaxAgreeingOffsetMs;
+  if (!is_agreed && pending_sample_count_ > 0) return;
+  // The later of two: a value that is too low hides writes, and one that is too high repeats them.
+  if (const CommitTime time = times[times.size() / 2]; time > context_.state.commit_time) {
+    Runtime& runtime = context_.host.runtime;
+    wire::BucketCommand command;
+    command.set_commit_time(time);
+    if (!context_.replica.Propose(EncodeCommand(command, {}), Urgency::kHigh)) {
+      term_retry_timer_ =
+          runtime.Schedule(kMinProposalInterval, [this] { ProposeTermClockIfDue(); });
+      return;
+    }
+    runtime.HitProbe("changes.term_clock_proposed");
+  }
+  std::exchange(on_term_clock_proposed_, nullptr)();
 }
 
 void ClockLogger::CompleteCalls(const Result<CommitTime>& result) {

@@ -51,6 +51,11 @@ Leader::Leader(HostContext& host, Replica& replica, const GroupState& state)
   splitter_.Tick();
   retention_cutoff_.ScheduleSettingProposal();
   if (state.NeedsConfirmation()) clock_logger_.SampleMemberClocks();
+  // If all disks were reverted, the logged clock is below cursors that the group has issued.
+  if (state.commit_time != 0) {
+    writes_.PauseProposals();
+    clock_logger_.RaiseClockForTerm([this] { writes_.ResumeProposals(); });
+  }
 }
 
 void Leader::HandOff(const KeyRegion& region, const GroupRoute& target, Callback<Status> done) {

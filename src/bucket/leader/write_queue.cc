@@ -202,8 +202,13 @@ void WriteQueue::EndRequest(PendingWrite write, bool is_closed_loop) {
 void WriteQueue::ProposeOpenEntry() {
   if (open_entry_.bytes().empty()) return;
   const std::vector<std::size_t> uncached_indexes = open_entry_.LookUpInserts(context_.state);
-  if (uncached_indexes.empty() && sealed_.empty()) return ProposeEntry(open_entry_);
+  if (uncached_indexes.empty() && sealed_.empty() && !is_paused_) return ProposeEntry(open_entry_);
   SealOpenEntry(uncached_indexes);
+}
+
+void WriteQueue::ResumeProposals() {
+  is_paused_ = false;
+  ProposeSealedEntries();
 }
 
 void WriteQueue::SealOpenEntry(std::span<const std::size_t> uncached_indexes) {
@@ -244,7 +249,7 @@ void WriteQueue::RefuseMisdirectedSealedMutations() {
 }
 
 void WriteQueue::ProposeSealedEntries() {
-  while (!sealed_.empty() && sealed_.front().pending_read_count == 0) {
+  while (!is_paused_ && !sealed_.empty() && sealed_.front().pending_read_count == 0) {
     WriteEntry entry = std::move(sealed_.front().entry);
     sealed_.pop_front();
     sealed_bytes_ -= entry.bytes().size();

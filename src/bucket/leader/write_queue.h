@@ -36,6 +36,9 @@ class WriteQueue {
   void OnHandoffDecided();
   Status CheckDisk() const { return key_loader_.CheckDisk(); }
   const DeadlineClock& deadline_clock() const { return deadline_clock_; }
+  // Until ResumeProposals, writes are admitted and wait in sealed entries.
+  void PauseProposals() { is_paused_ = true; }
+  void ResumeProposals();
 
  private:
   // An entry that accepts no more requests. It waits for its own reads and for earlier entries.
@@ -99,6 +102,7 @@ class WriteQueue {
   std::size_t held_bytes_ = 0;
   std::unique_ptr<Timer> hold_timer_;  // Set while `held_` is not empty.
   wire::WriteReply reply_;             // Reused, to avoid allocations.
+  bool is_paused_ = false;
   CallbackGuard guard_;
 };
 
