@@ -117,5 +117,20 @@ TEST_F(RelayFormerLeaderTest, LookupPrecedesTheRefusal) {
   EXPECT_EQ(world_.GetProbeCount("relay.cut_off"), 0);
 }
 
+TEST_F(RelayFormerLeaderTest, RelayLeavesAPausedLeaderWhoseGroupHasHandedOffTheKey) {
+  const auto& groups = cluster_.node(relay_index_)->context().membership.groups();
+  const auto target = std::ranges::find_if(groups, [&](const auto& entry) {
+    return CountCommonMembers(entry.second, former_route_) == 0;
+  });
+  ASSERT_NE(target, groups.end());
+  ASSERT_TRUE(cluster_.MoveBucket(kKey, GroupRoute(target->second)).ok());
+  world_.RunFor(200ms);
+  cluster_.machine(leader_index_).Pause();
+  const auto answer = AwaitResult<Result<Incoming>>(
+      world_, [&](auto done) { StartRelayedPut(former_route_.leader, done); });
+  EXPECT_TRUE(answer.has_value());
+  EXPECT_EQ(world_.GetProbeCount("relay.new_leader_found"), 1);
+}
+
 }  // namespace
 }  // namespace rpstore

@@ -296,9 +296,10 @@ Result<wire::LocateReply> SharedLookups::MakeAnswer(const Lookup& lookup,
   std::vector<BucketDescriptor> descriptors;
   if (const wire::Bucket* bucket = FindNewestBucket(*lookup.reply, query.key)) {
     descriptors.push_back(FromWire(*bucket));
-  } else if (const auto route = locator_.adjustments().FindRoute(query.group)) {
-    ToWire(*route, *adjustment.add_routes());
   }
+  // Also if the key has moved, since requests for other keys may await the group's former leader.
+  if (const auto route = locator_.adjustments().FindRoute(query.group))
+    ToWire(*route, *adjustment.add_routes());
   locator_.adjustments().Append(descriptors, adjustment);
   SetRelay(lookup, descriptors.empty() ? query.group : descriptors[0].group, answer);
   return answer;
