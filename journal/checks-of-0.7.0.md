@@ -25,3 +25,15 @@ The histories had no TLS, retention, backup or loss of unsynced data. Around a f
 | `ConfirmationOfASupersededFollowerIsDiscarded` | The read is correct, but on three of three other schedules it does not take the path that the test requires | None |
 
 The first three then passed on 31 schedules. On 6 of those, `RetirementBeforeUpgradeTest` misses its set-up, since the missed node has no tombstone of the chosen group.
+
+## Histories with block loads, filters and relays
+
+A later model-run audit added large sorted batches that race for new ranges, filtered and projected scans, and writes submitted from callbacks. All runs but one used TLS, and several had nodes of 0.6.0.
+It found no lost write or wrong answer, and two late failovers: [one through a relay](bugs/relay-misses-new-leader-of-moved-key.md), and [one on a cut link](bugs/acknowledged-write-awaits-cut-link.md).
+
+**Seen and not fixed.**
+
+- After both fixes, a few writes still took 2.5 to 3 s in two of 39 pauses of one node. None failed. The cause was not traced; the time is that of the wait for a working recipient.
+- `SaturatedReplicasGetFewLookUpsAndRecoverWithTheirMachines` fails with `RPSTORE_SEED_OFFSET=1` on fd3285f3: the group needs about two seconds longer to recover than the test allows.
+
+`rpstore_simulator --profile upgrade --seed 2` takes 90 s of CPU time, but is no livelock. Its 1,153 scans cross up to thousands of 4 KiB buckets, of which up to 200 move each second. Of those that began after the twelfth second and returned, the slowest took 0.8 s.
