@@ -490,6 +490,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [retention-setting-lost-on-full-disks](bugs/retention-setting-lost-on-full-disks.md): A retention that was set on full disks reverted at the restart.
 - [retirement-deletes-last-copy](bugs/retirement-deletes-last-copy.md): A returning node deleted the last copy of a range whose former group has retired (fixed).
 - [reverse-paging-repeats-records](bugs/reverse-paging-repeats-records.md): Paging as the manual said omitted records in reverse (fixed).
+- [revoke-foreign-certificate](bugs/revoke-foreign-certificate.md): `cert revoke` confirmed a certificate of another authority (fixed).
 - [rotated-addresses-fail-requests](bugs/rotated-addresses-fail-requests.md): Open clients timed out after all nodes had restarted at each other's addresses.
 - [route-check-skips-groups](bugs/route-check-skips-groups.md): A writer of several groups checked the members of only some.
 - [route-order](bugs/route-order.md): Key bounds over several routes omitted or included routes with `-`, `.` or a space (fixed).

@@ -150,7 +150,6 @@ def test_restore_overwrites_only_on_request(cluster: Cluster, tmp_path: Path) ->
 
 def test_one_range_is_restored_through_a_second_cluster(start_cluster: Callable[..., Cluster],
                                                         tmp_path: Path) -> None:
-    """Step 7 of docs/guide/forced-recovery.md."""
     cluster, second_cluster = start_cluster(), start_cluster()
     records, _ = create_backup(cluster, tmp_path / "backup")
     bounds = ("--from", records[10]["key"], "--to", records[20]["key"])
