@@ -458,6 +458,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [recovery-messages-assume-finalized](bugs/recovery-messages-assume-finalized.md): Two steps of a forced recovery misled the operator during an upgrade (fixed).
 - [recovery-reverts-retention](bugs/recovery-reverts-retention.md): A forced recovery brought back an earlier retention, which erased the recovered records.
 - [recovery-skips-group-with-departed-voters](bugs/recovery-skips-group-with-departed-voters.md): A forced recovery exited with 0 and skipped a group whose survivor knew only former members.
+- [relay-misses-new-leader-of-moved-key](bugs/relay-misses-new-leader-of-moved-key.md): A relay kept waiting for a paused leader if the key of its look-up had moved (fixed).
 - [remove-ignores-kept-replica](bugs/remove-ignores-kept-replica.md): `node remove` succeeded for the node with the only other copy of a sole survivor.
 - [remove-unknown-groups](bugs/remove-unknown-groups.md): `node remove` returned 0 while its nodes held every replica of a group.
 - [removed-learner-becomes-voter](bugs/removed-learner-becomes-voter.md): `node remove` returned 0 for a node that then became a voter.
