@@ -159,7 +159,10 @@ def test_http_refuses_groups_that_exceed_its_timeout_or_memory(start_cluster):
         return send_request(cluster.nodes[0], "GET", "/v1/records",
                             {"group_by": "key", "to": end, **parameters})
 
-    assert request_groups("3", timeout="1ms")[0] == 503
+    # The timeout expires at the caller, or rarely first in the replica's queue.
+    status, body = request_groups("3", timeout="1ms")
+    assert {503: "the read is incomplete after 1ms",
+            429: "the read waited at the node for its whole timeout"}[status] in body["message"]
     status, body = request_groups("3")
     assert status == 400 and "the memory that this node has" in body["message"]
     # Together these exceed the budget, so some wait for it.
