@@ -111,3 +111,18 @@ A later series on another such machine did not confirm it, and cleared the clien
 | Late records in runs of their own | It could save compaction, about 13% of a batched record, but scans would meet more runs |
 | No division of the credit limit among a node's busy groups | Two simultaneous pairs: 124,000 and 164,000 records/s with it, 106,000 and 136,000 without, at 12.7 and 10.1 µs against 12.4 and 9.6. So it does not explain why 0.6.0's batches were slower than 0.5.0's |
 | Fewer timers in the client | There is one per client and 250 ms, not one per request: about 2% of the profile |
+
+## The whole load on 16 nodes
+
+`bench/full_load.py --percents 100 --start-delay-seconds 2 --seconds 15 --warmup-seconds 17`, alternately, on a 32-core EPYC machine whose host became contended. The host's delay is the time that all CPUs waited for it during that run and one of `bench/overload.py`.
+
+| Build | Host's delay, s | Scan p99, ms | Insert p50; p99, ms | Failed inserts |
+|---|---|---|---|---|
+| 0.6.0 | 99 | 24 / 29 / 58 / 58 | 289; 1,467 | Some |
+| c187eaef | 127 | 27 / 32 / 56 / 74 | 145; 1,277 | None |
+| 0.6.0 | 0.5 | 11 / 14 / 25 / 29 | 46; 166 | None |
+| c187eaef | 6 | 11 / 14 / 23 / 27 | 48; 166 | None |
+| 0.6.0 | 51 | 494 / 664 / 949 / 1,203 | 112; failed | Over 1% |
+| c187eaef | 203 | 53 / 59 / 92 / 114 | 211; 810 | Some |
+
+On a quiet host the two are equal. Eleven nodes were not tried. The overload runs gave no comparison: two of the three on c187eaef exceeded the series' limit of 130 s, and the other four ended 8 to 13 s before it.
