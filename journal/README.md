@@ -180,6 +180,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [fleet-with-tls](fleet-with-tls.md): Where the time goes on separate machines with TLS, against a probe that hedges and takes over.
 - [fleet-without-amplification](fleet-without-amplification.md): The largest cluster again, after the work on saturated servers.
 - [real-size](real-size.md): 200 million records on each server, with retention, cold scans and a rebuild.
+- [simulator-watchdog](simulator-watchdog.md): Ending a seed whose simulated time has stopped, and the heavy seeds that a CPU limit failed.
 - [fleet-model](fleet-model.md): Reproducing the fleet's overloads in the simulator.
 
 ## Bugs

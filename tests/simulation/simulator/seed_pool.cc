@@ -1,6 +1,5 @@
 #include "simulation/simulator/seed_pool.h"
 
-#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -18,22 +17,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeedResult, failure, fingerprint, counts)
 
 namespace {
 
-#ifdef __SANITIZE_ADDRESS__
-constexpr rlim_t kSanitizerSlowdown = 10;
-#else
-constexpr rlim_t kSanitizerSlowdown = 1;
-#endif
-// Ends a seed whose simulated time has stopped advancing.
-constexpr rlim_t kMaxCpuSeconds = 120 * kSanitizerSlowdown;
-
 struct Job {
   std::uint64_t seed = 0;
   std::shared_ptr<std::FILE> result_file;
 };
 
 [[noreturn]] void RunChild(const Job& job, const std::function<SeedResult(std::uint64_t)>& run) {
-  const rlimit cpu_limit{kMaxCpuSeconds, kMaxCpuSeconds + 1};
-  RP_CHECK(setrlimit(RLIMIT_CPU, &cpu_limit) == 0);
   const std::vector<std::uint8_t> bytes = nlohmann::json::to_cbor(run(job.seed));
   RP_CHECK(std::fwrite(bytes.data(), bytes.size(), 1, job.result_file.get()) == 1);
   std::exit(0);

@@ -10,6 +10,7 @@
 #include "simulation/simulator/change_follower.h"
 #include "simulation/simulator/fault_injector.h"
 #include "simulation/simulator/history_check.h"
+#include "simulation/simulator/progress_watchdog.h"
 #include "simulation/simulator/random_workload.h"
 #include "simulation/simulator/recovery_check.h"
 #include "simulation/simulator/site_outage.h"
@@ -98,6 +99,7 @@ SeedResult RunSeed(std::uint64_t seed, SimulatorProfile profile) {
   RandomSource random(seed);
   const SimClusterOptions options = DrawClusterOptions(random, profile);
   SimCluster cluster(options);
+  const ProgressWatchdog watchdog([&world = cluster.world()] { return world.Now(); });
   spdlog::warn("seed {}: {} nodes, {} zones, {}", seed, options.node_count, options.zone_count,
                options.settings);
   const TimePoint start_time = cluster.world().Now();
