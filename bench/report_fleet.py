@@ -62,7 +62,9 @@ def report_run(run: RunResult, external_faults: Sequence[Period], directory: Pat
         for counts in run.read_files(f"{name}.tail-groups.json"):
             print(f"groups of the tail of route {phase.traffic.watched_route}, by second: {counts}")
         for command in phase.traffic.commands:
-            print(f"\n{command.name}:", *run.read_files(f"{name}.{command.name}.log"), sep="\n")
+            seconds = ", ".join(run.read_files(f"{name}.{command.name}.seconds"))
+            print(f"\n{command.name}, in {seconds} s:",
+                  *run.read_files(f"{name}.{command.name}.log"), sep="\n")
         write_usage_table(directory / f"{run.name}-{name}.csv", run, phase)
         if report := run.read_report(name):
             print_phase_breakdown(run, phase, report["measurements"])

@@ -181,6 +181,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [fleet-without-amplification](fleet-without-amplification.md): The largest cluster again, after the work on saturated servers.
 - [real-size](real-size.md): 200 million records on each server, with retention, cold scans and a rebuild.
 - [simulator-watchdog](simulator-watchdog.md): Ending a seed whose simulated time has stopped, and the heavy seeds that a CPU limit failed.
+- [fleet-of-0.7.0](fleet-of-0.7.0.md): The cold start, sharded backups and the real size on the release's last builds.
 - [fleet-model](fleet-model.md): Reproducing the fleet's overloads in the simulator.
 
 ## Bugs

@@ -52,8 +52,8 @@ class ClientRole:
         self._join_cluster()
         sleep_until(timetable.preload_start)
         self._run_step("preload", timetable.preload_start, timetable.floor_start,
-                       "--seed", round(timetable.start), "--route-prefix=R", "--duration=0s",
-                       *format_options(scenario.dataset), *profiles[0])
+                       "--seed", round(timetable.start), "--duration=0s",
+                       *format_options({"route-prefix": "R", **scenario.dataset}), *profiles[0])
         if self._is_first_writer and scenario.retention:
             self._background.submit(self._set_retention)
         self._start_probe("idle", timetable.floor_start, scenario.floor_seconds)
@@ -138,12 +138,15 @@ class ClientRole:
             publish_report(run, path)
             run.save_file(path)
         log_progress(f"{name} ended")
-        seconds_path = run.work_directory / f"{name}.seconds"
-        seconds_path.write_text(f"{time.time() - start:.1f}")
-        run.save_file(seconds_path)
+        self._save_duration(name, start)
         self._resume_paths = {index: path for index, path in processes}
         if self._is_first_writer:
             self._merge_thread.submit(self._merger.merge_step, name, deadline)
+
+    def _save_duration(self, name: str, start: float) -> None:
+        path = self._run.work_directory / f"{name}.seconds"
+        path.write_text(f"{time.time() - start:.1f}")
+        self._run.save_file(path)
 
     def _run_command(self, log_name: str, start: float, *arguments: object,
                      program: str = "rpstore") -> None:
@@ -154,10 +157,15 @@ class ClientRole:
             self._run.save_file(process.log_path)
 
     def _start_side_command(self, phase: TrafficPhase, command: SideCommand) -> None:
-        if self._run.host in self._run.fleet.writers[:command.machine_count]:
-            self._background.submit(self._run_command, f"{phase.traffic.name}.{command.name}",
-                                    phase.start + command.at_seconds,
-                                    *shlex.split(command.arguments))
+        hosts = self._run.fleet.writers[:command.machine_count]
+        if self._run.host in hosts:
+            arguments = command.arguments.replace("{index}", str(hosts.index(self._run.host)))
+            self._background.submit(self._time_command, f"{phase.traffic.name}.{command.name}",
+                                    phase.start + command.at_seconds, *shlex.split(arguments))
+
+    def _time_command(self, log_name: str, start: float, *arguments: str) -> None:
+        self._run_command(log_name, start, *arguments)
+        self._save_duration(log_name, start)
 
     def _start_probe(self, name: str, start: float, seconds: int) -> None:
         fleet = self._run.fleet

@@ -40,7 +40,7 @@ class SideCommand:
 
     name: str
     at_seconds: int
-    arguments: str
+    arguments: str  # "{index}" becomes the index of the machine.
     duration_seconds: int = 0  # Of the period that the report shows for it.
     machine_count: int = 1
 
