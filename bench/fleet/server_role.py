@@ -1,5 +1,6 @@
 """What a server machine does during a run."""
 
+import http.client
 import json
 import shutil
 import signal
@@ -9,12 +10,14 @@ import tempfile
 import time
 import urllib.request
 from collections.abc import Iterator
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from datetime import datetime, timezone
 from pathlib import Path
 
 import psutil  # type: ignore[import]
 from fleet.machine import MachineRun, wait_for_exit
+from fleet.metric_history import record_history
 from fleet.scenario import Fault, format_options
 from fleet.timetable import TrafficPhase, sleep_until
 from harness import Process, measure_disk_bytes
@@ -26,6 +29,16 @@ _LOCATE_SECONDS = 2
 _TAIL_LEAD_SECONDS = 5  # The located key is just beyond the insertion point.
 
 
+def _create_tls_context(tls_directory: Path | None) -> ssl.SSLContext | None:
+    if not tls_directory:
+        return None
+    directory = tls_directory / "admin"
+    context = ssl.create_default_context(cafile=directory / "ca.crt")
+    context.check_hostname = False  # All nodes share one certificate.
+    context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
+    return context
+
+
 class ServerRole:
     """If started during a run, as after a real power loss, it continues with the node's data."""
 
@@ -35,12 +48,15 @@ class ServerRole:
         self._address = f"{run.host}:{run.fleet.port}"
         self._zone = run.fleet.servers.index(run.host) % _ZONE_COUNT
         self._runtime_directory = Path(tempfile.mkdtemp(prefix="rpstore-fleet-", dir="/dev/shm"))
+        self._tls_context = _create_tls_context(run.fleet.tls_directory)
         self._node = self._start_node()
         run.start_program("floor-server", "tcp_floor", "serve", "--listen", self._ip_address,
                           "--port", run.fleet.floor_port)
 
     def run_phases(self) -> None:
-        is_lost = not all(map(self._run_phase, self._run.timetable.traffic_phases))
+        with ThreadPoolExecutor(max_workers=1) as history_thread:
+            history_thread.map(self._record_history, self._run.timetable.traffic_phases)
+            is_lost = not all(map(self._run_phase, self._run.timetable.traffic_phases))
         sleep_until(self._run.timetable.end)
         shutil.rmtree(self._runtime_directory, ignore_errors=True)
         if not is_lost and not self._node.is_running():
@@ -74,12 +90,7 @@ class ServerRole:
             *format_options(self._run.scenario.server))
 
     def _read_metrics(self) -> dict[str, float]:
-        fleet, context = self._run.fleet, None
-        if fleet.tls_directory:
-            directory = fleet.tls_directory / "admin"
-            context = ssl.create_default_context(cafile=directory / "ca.crt")
-            context.check_hostname = False  # All nodes share one certificate.
-            context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
+        fleet, context = self._run.fleet, self._tls_context
         url = f"{'https' if context else 'http'}://{self._ip_address}:{fleet.http_port}/metrics"
         with urllib.request.urlopen(url, timeout=10, context=context) as response:
             lines = response.read().decode().splitlines()
@@ -88,6 +99,18 @@ class ServerRole:
         return {"rpstore_process_cpu_seconds": sum(process.cpu_times()[:2]),
                 "rpstore_process_read_bytes": process.io_counters().read_bytes,
                 **{series: float(value) for series, value in samples}}
+
+    def _record_history(self, phase: TrafficPhase) -> None:
+        def try_read_metrics() -> dict[str, float] | None:
+            with suppress(OSError, http.client.HTTPException, psutil.NoSuchProcess):
+                return self._read_metrics()
+            return None
+
+        with log_failure("recording the history of the metrics"):
+            if history := record_history(phase, try_read_metrics):
+                path = self._run.work_directory / f"{phase.traffic.name}.history.json"
+                path.write_text(json.dumps(history, separators=(",", ":")))
+                self._run.save_file(path)
 
     def _record_footprint(self, period_name: str) -> None:
         path = self._run.work_directory / f"{period_name}.footprint.json"

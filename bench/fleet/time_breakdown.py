@@ -8,6 +8,7 @@ from statistics import fmean
 
 from fleet.figures import compute_class_quantiles, compute_quantile, read_probe_samples, sum_metric
 from fleet.markdown import format_number, join_values, print_rows
+from fleet.metric_history import print_history
 from fleet.results import MachineResult, RunResult
 from fleet.timetable import TrafficPhase
 from harness import Json
@@ -153,3 +154,4 @@ def print_phase_breakdown(run: RunResult, phase: TrafficPhase, measurements: Jso
     _print_slowest_servers(run, phase, measurements["scan_breakdowns"])
     _print_messages(run, phase)
     _print_clients(run, phase)
+    print_history(run, phase, measurements["timeline"])

@@ -76,6 +76,7 @@ def test_machines_run_all_phases_and_the_report_has_their_figures(tmp_path):
     assert any(label.startswith("prompt: probe large_") for label in rows)
     assert {"preload", "scan_100, typical", "scan_100, slowest 1%", "server", HOSTS[4]} <= set(rows)
     assert 'tail of route 1, by second: {"0": 1}' in result.stdout
+    assert all(float(rate) > 0 for rate in rows["received client write"].split(" | "))
     assert "slowest 1% of scan 1-100" in result.stdout
     assert len(next(tmp_path.glob("*-prompt.csv")).read_text().splitlines()) == 1 + len(HOSTS)
     assert "crash (1 hit)" in next(tmp_path.glob("*-prompt.svg")).read_text()

@@ -129,7 +129,11 @@ void InsertLedger::MeasureEntry(const LedgerEntry& entry) {
   latencies_.GetTimelineEntry(entry.scheduled_ns)[name].AddSample(latency_ns, succeeded);
   if (context_.IsMeasured(entry.scheduled_ns))
     latencies_.latencies[name].AddSample(latency_ns, succeeded);
-  if (!succeeded) return;
+  if (!succeeded) {
+    const std::string status_name = fmt::format("insert_{}", GetStatusCodeName(entry.status));
+    return latencies_.GetTimelineEntry(entry.scheduled_ns)[status_name].AddSample(latency_ns,
+                                                                                  false);
+  }
   ++acknowledged_count_;
   if (context_.IsMeasured(entry.end_ns)) ++measured_count_;
 }
