@@ -1,5 +1,6 @@
 """The fleet benchmark, with one loopback address for each machine."""
 
+import re
 import subprocess
 import sys
 import time
@@ -31,6 +32,7 @@ cooldown_seconds = 4
 resend_seconds = 8
 watched_route = 1
 faults = [{ name = "crash", kind = "crash", zone = 1, at_seconds = 6, duration_seconds = 1 }]
+commands = [{ name = "scan", arguments = "scan --from R{index} --to S --limit 1", at_seconds = 1 }]
 """
 
 
@@ -78,6 +80,7 @@ def test_machines_run_all_phases_and_the_report_has_their_figures(tmp_path):
     assert 'tail of route 1, by second: {"0": 1}' in result.stdout
     assert all(float(rate) > 0 for rate in rows["received client write"].split(" | "))
     assert "slowest 1% of scan 1-100" in result.stdout
+    assert re.search(r"scan, in [0-9.]+ s:\nKEY.*\nR1/", result.stdout)
     assert len(next(tmp_path.glob("*-prompt.csv")).read_text().splitlines()) == 1 + len(HOSTS)
     assert "crash (1 hit)" in next(tmp_path.glob("*-prompt.svg")).read_text()
 
