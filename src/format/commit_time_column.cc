@@ -15,6 +15,13 @@
 #include "format/column/decode_kernels.h"
 #include "format/column/integer_column.h"
 
+// The layout of a column:
+//
+//   checksum        4 bytes: the low half of the checksum of the following bytes, seeded with the
+//                   block's checksum.
+//   count           A varint: the number of distinct times.
+//   times           An integer column: ascending, in milliseconds, below 2^48.
+//   indexes         An integer column: each entry's index in `times`. Omitted if there is one time.
 namespace rpstore {
 namespace {
 

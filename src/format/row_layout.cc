@@ -3,6 +3,13 @@
 #include "format/byte_coding.h"
 #include "format/compression.h"
 
+// A payload is three varints with the sizes of three sections, which follow as one compressed
+// stream:
+//
+//   lengths         Three varints per entry: the bytes shared with the previous key, the length of
+//                   the rest of the key, and the value's length plus 1 (0 for a tombstone).
+//   key suffixes    The rest of each key.
+//   values          The values.
 namespace rpstore::format {
 namespace {
 

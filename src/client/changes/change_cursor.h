@@ -11,7 +11,8 @@
 
 namespace rpstore::client {
 
-// The content of ChangeOptions::cursor. See docs/guide/changes.md for its format.
+// The content of ChangeOptions::cursor. Its text is `rpc1.` and the URL-safe base64 of these
+// fields and their checksum.
 struct ChangeCursor {
   ClusterId cluster_id{};  // Zero until a node has answered.
   std::uint64_t selection_hash = 0;

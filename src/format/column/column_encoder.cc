@@ -9,6 +9,29 @@
 #include "format/column/encode_kernels.h"
 #include "format/column/field_splitter.h"
 
+// The layout of a column payload. The value `{"event":"sorted","grams":1250}` has three fields: the
+// prefix `{"event":"` with a dictionary index, the prefix `","grams":` with a number, and the end
+// `}`.
+//
+//   columns         A varint size; the keys' fields; an integer column with each entry's shape (0
+//                   for a tombstone, otherwise 1 to 9); the fields of each shape from 1 up that has
+//                   entries.
+//   padding         8 zero bytes.
+//   pool codec      1 byte: 0 for none, 2 for zstd.
+//   pool size       A varint, before compression.
+//   pool            Prefixes, dictionaries, alphabets and text, in the order that the fields use
+//                   them.
+//
+// A field is a FieldKind byte, the varint length of its constant prefix in the pool, and:
+//
+//   0 end           Nothing.
+//   1 dictionary    A varint size, a column of lengths and a column of indexes. The strings are in
+//                   the pool.
+//   2 number        Varints for the minimum and maximum digit count, and a column of values.
+//   3 symbols       Varints for the length and the alphabet size, and the packed codes. With `w`
+//                   bits per code, each 8 codes take `w` bytes.
+//   4 key copy      A column of offsets and a column of lengths.
+//   5 text          A column of lengths. The bytes are in the pool.
 namespace rpstore::format {
 namespace {
 

@@ -8,6 +8,13 @@
 #include "format/column/decode_kernels.h"
 #include "format/column/encode_kernels.h"
 
+// An integer column is a varint minimum, a varint range (maximum minus minimum), a mode byte and
+// the mode's data. Bits are packed from the least significant end, and each packed sequence is
+// padded to a whole byte.
+//
+//   0 offsets       Each value minus the minimum, in as many bits as the range has.
+//   1 deltas        A varint start offset; then, for each 32 values, a width byte and the
+//                   differences from the previous value modulo (range + 1).
 namespace rpstore::format {
 namespace {
 

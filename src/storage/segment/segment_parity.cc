@@ -8,6 +8,16 @@
 #include "base/error.h"
 #include "storage/segment/segment_checksum.h"
 
+// The body is divided into pages, of which the last may be short. The parity has L bytes: one page
+// for each kPagesPerStripe pages or part of that, and at most the size of the body. The section is:
+//
+//   digest          8 bytes: the checksum of the page checksums.
+//   parity          L bytes. The byte at the file offset x is the XOR of the body's bytes whose
+//                   offset is congruent to x modulo L.
+//   page checksums  4 bytes per page: the low half of its checksum, seeded with its offset.
+//
+// It corrects contiguous damage of up to L bytes, and scattered pages if no two are a multiple of L
+// apart.
 namespace rpstore::storage {
 namespace {
 

@@ -5,6 +5,16 @@
 #include "format/byte_coding.h"
 #include "storage/bloom_filter.h"
 
+// A serialized index is these strings, each after its varint length, and a checksum:
+//
+//   filter          A split-block Bloom filter with 16 bits per key, or 24 in a table under 2 MiB:
+//                   32-byte buckets of eight words. The top 24 bits of a key's XXH3 hash select the
+//                   bucket, and each 5 of the low 40 bits select a bit in one word.
+//   rows            A TableIndexRow per block.
+//   keys            Each block's first and last key.
+//   times           A TimeRow per block, whose offset counts from the end of the last block.
+//                   Omitted if the table has no commit time column.
+//   checksum        8 bytes, of the strings, seeded with the file id plus the table's offset.
 namespace rpstore::storage {
 namespace {
 

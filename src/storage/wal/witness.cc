@@ -9,6 +9,8 @@
 #include "base/checksum.h"
 #include "base/error.h"
 
+// The files `<node id>.witness` and `<node id>.verifications` hold a WitnessLayout and a
+// VerificationLayout, in the machine's byte order.
 namespace rpstore {
 namespace {
 
