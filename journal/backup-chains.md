@@ -49,6 +49,21 @@ Single figures are single runs. The remainder is blocks with several routes. Fil
 With 10 million records, one run each, a chain's backup took 4.8 s and 427 MiB, or 5.2 s to SeaweedFS on the same cores; a plain one 7.5 s and 774 MiB.
 Their restores took 12.0 s and 193 MiB, 13.9 s, and 14.9 s and 387 MiB. The comparison with an equal cluster took 2.6 s. Three nodes limit a restore, so more shards on one machine gain nothing.
 
+## Cost on one machine
+
+`bench/backup_chain.py --shards 1 16`: 5 million records of 202 bytes on 16 routes, three one-core nodes and four client cores of a shared 2.8 GHz Xeon; the range of three runs.
+
+| | One process | 16 shards on the same cores |
+|---|---|---|
+| Full backup, records/s | 1.6 to 2.2 million | 1.7 to 2.0 million |
+| Restore, records/s | 0.6 to 0.9 million | 0.6 to 1.3 million |
+| Bytes that the nodes send per record, in a full backup | 49.5 | 50 to 51 |
+| The same in an increment of 102,000 records | 49.1 | 57 to 59 |
+| Size of that increment | 0.25 times its keys and values | The same |
+
+Nodes skip the blocks of other shards' routes, but a block with several routes goes to every shard. With 1,000 routes, 16 shards fetched 1.5 times the data in the full backup, and 8 times in the increment.
+One route is never divided. Scaling over more machines has not been measured.
+
 ## S3
 
 Objects are bounded instead of multipart, so an interrupted upload leaves nothing that a listing hides. libcurl signs the requests.
