@@ -9,11 +9,15 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 option(RPSTORE_TESTS "Define the test and benchmark targets" ON)
+# It shows that the audit detects each bug (journal/audit.md). Such a program can lose data, so turn
+# it on only for that check.
 option(RPSTORE_PLANTED_BUGS "Compile the deliberate bugs into every target, for the audit" OFF)
+# bench/peers/run.sh installs those libraries and turns it on. See journal/peer-comparison.md.
 option(RPSTORE_PEERS "Define peer_bench, which needs the client libraries of other databases" OFF)
 # It halves a first build of the tests (journal/ci-time.md), but an edit recompiles eight files. The
 # sanitizer presets, which mostly CI builds, turn it on.
 option(RPSTORE_UNITY_TESTS "Compile several test files as one" OFF)
+# The plugin shortens the lint stage, whose preset turns it on. See journal/ci-time.md.
 option(RPSTORE_LINT "Define the clang-tidy plugin, which needs the headers of Clang" OFF)
 set(RPSTORE_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
 

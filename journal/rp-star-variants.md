@@ -57,4 +57,4 @@ retried, and each attempt broadcasts again: 345 broadcasts for 150 scans.
 
 Wrong guess: broadcasts would already cost latency at 100 nodes. At 50 scans a second on loopback, p99
 was 7.7 ms with pages and 10.6 ms without, since the broadcast saves a forward. Their cost is
-everyone's CPU. docs/internals/addressing.md has the table.
+everyone's CPU. [The measurements](addressing-at-600-processes.md) have the table.

@@ -12,6 +12,14 @@
 #include "recovery/node_drain.h"
 #include "recovery/stop_check.h"
 
+// Beyond the arguments in docs/reference/status.md, `node-remove` takes:
+//
+//   running_nodes   Maps the ids of nodes that the caller has reached to their addresses. The
+//                   command refuses if it has not heard from one of them.
+//   list_only       Changes nothing, and returns `nodes`, each with `id` and `address`. With `dead`
+//                   and `accept_data_loss`, it also returns `affected_ranges` and `list_id`.
+//   list_id         If other groups are at risk than in that list, the call acts like `list_only`,
+//                   with `done` false.
 namespace rpstore::admin {
 namespace {
 

@@ -5,6 +5,11 @@
 #include "recovery/repair.h"
 #include "settings/retention_suspension.h"
 
+// Beyond the arguments in docs/reference/status.md, `repair` takes:
+//
+//   list_only       Changes nothing, and returns the planned `changes`.
+//   listed_changes  An array of ids, which permits only those changes. If others are needed,
+//                   `planned_changes` has the `id` and `description` of each.
 namespace rpstore::admin {
 namespace {
 

@@ -25,8 +25,15 @@ constexpr Duration kMinPeriod = std::chrono::seconds(1);
 constexpr std::string_view kReservationSuffix = "/reserved";
 constexpr std::string_view kRevocationPrefix = "revoked/";
 
-// Indexed by enumerator.
+// These are indexed by enumerator.
+//
+// `scatter` balances data better (max/mean 1.04 instead of 1.13). It is off because it moves nearly
+// every byte once, and nothing by load. Use it if even disks matter more than latency, or to test
+// handoffs. See journal/placement.md.
 constexpr std::array<std::string_view, 2> kPlacementNames = {"balanced", "scatter"};
+// `image` and `broadcast` need no index pages, and save a forward on a miss. They are off because
+// each miss, or each request, costs a message per node. Use them only to compare the RP* variants.
+// See journal/rp-star-variants.md.
 constexpr std::array<std::string_view, 3> kAddressingNames = {"broadcast", "image", "index"};
 constexpr std::array<std::string_view, 2> kLoadSplitNames = {"tail", "median"};
 

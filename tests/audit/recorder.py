@@ -1,4 +1,13 @@
-"""A process whose client threads send random requests and record them until SIGTERM."""
+"""A process whose client threads send random requests and record them until SIGTERM.
+
+To audit an empty cluster on other machines, put the Python package and `tests` in PYTHONPATH.
+Inject faults while the first recorder runs, and start the second once the cluster is healthy:
+
+    options="--seed 1 --seeds $SEEDS --http $HTTP_ADDRESSES --binary rpstore --directory $RECORDS"
+    timeout --foreground 600 python3 -m audit.recorder $options --name load
+    python3 -m audit.recorder $options --name final --clients read-back
+    python3 -m audit.record_check $RECORDS
+"""
 
 import argparse
 import json
@@ -99,7 +108,8 @@ def _record_stalls(path: Path, stop_event: Event) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--name", required=True, help="unique in --directory, without a hyphen")
     for option in ("--seed", "--seeds", "--http", "--binary"):
         parser.add_argument(option, required=True)

@@ -49,6 +49,9 @@ ConfigurableOptions ListOptions(ServerFlags& flags) {
        {"--tls-dir", &flags.tls_directory, "Directory from `rpstore cert issue --role node`"},
        {"--pid-file", &flags.pid_path, "File that receives the process id once the node listens"}},
       {{"--insecure", &flags.insecure, "Allow plain TCP on an address other than loopback"},
+       // It keeps a minority of the hosts serving. It is off because nodes that were declared dead
+       // could then acknowledge writes behind a partition. Use it if half of the hosts can fail at
+       // once, as with two zones. See journal/membership-lease.md.
        {"--no-membership-lease", &flags.no_membership_lease,
         "Keep serving in a small minority of hosts, even after a forced recovery elsewhere"}}};
 }

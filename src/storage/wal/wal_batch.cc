@@ -19,6 +19,8 @@ using boost::endian::little_uint64_t;
 constexpr std::uint32_t kWalFormatVersion = 1;
 constexpr std::uint64_t kPageBytes = 4096;
 
+// A batch is this header, a StoredLink per group tail, a RecordHeader and the payload per record,
+// and zeros. The checksum covers the rest of the batch, and is seeded with its file offset.
 struct BatchHeader {
   little_uint64_t checksum;
   little_uint64_t file_id;

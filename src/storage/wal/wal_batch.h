@@ -26,7 +26,7 @@ struct WalRecord {
   std::uint64_t GetPayloadBytes() const;
 };
 
-// What one sync makes durable. docs/reference/wal-format.md has the layout.
+// What one sync makes durable. See docs/reference/wal-format.md, and BatchHeader for the layout.
 struct WalBatch {
   Incarnation incarnation{};
   // The records have consecutive sequences that end here.

@@ -6,9 +6,10 @@
 
 namespace rpstore::workload {
 
-// The JSON format is described in docs/internals/benchmarking.md. The record lists, whose size
-// grows with the number of failed inserts, are in a second file, `path` + ".records", unless they
-// are empty.
+// The file is the JSON form of Report. A histogram's bucket `[i, n]` counts `n` latencies of at
+// most 1.02^i microseconds. In the timeline, `index_deltas` and `counts` hold the differences
+// between consecutive `i`, and the `n`. The record lists, whose size grows with the number of
+// failed inserts, are in a second file, `path` + ".records", unless they are empty.
 Status WriteReportFile(const std::string& path, const Report& report);
 Result<Report> ReadReportFile(const std::string& path);
 // Checks, before a long run, that `path` is writable. An existing file is unchanged.

@@ -1,4 +1,5 @@
-// Runs the real node and client on a model of one-core servers.
+// Runs the real node and client on a model of one-core servers. It omits the clients' CPU time,
+// packet loss, full TLS handshakes, and the CPU time of compaction, encryption and encoding.
 // See docs/internals/benchmarking.md.
 #include <CLI/CLI.hpp>
 #include <cstdlib>
