@@ -131,7 +131,6 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [scan-variants](scan-variants.md): Codecs and transfer strategies on separate machines.
 - [wide-scans](wide-scans.md): Scans of hundreds of groups.
 - [server-filters](server-filters.md): Filters, projection and counts on encoded columns, and their cost to other scans.
-- [synchronized-stalls](synchronized-stalls.md): Stalls that all nodes share, and the slow scans that they caused.
 - [hot-tail-scans](hot-tail-scans.md): Scans that meet a split or a move.
 
 ## Interfaces and operator commands

@@ -13,7 +13,7 @@
 
 namespace rpstore {
 
-// The encoding of one transport frame. docs/reference/wire-format.md gives the byte layout.
+// The encoding of one transport frame. See docs/reference/wire-format.md.
 
 // Peers must have the same version. The header, the hello and the goodbye are the same in all
 // versions, so that a refused peer can read the reason.
