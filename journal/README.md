@@ -222,7 +222,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [replay-exceeds-memory-limit](bugs/replay-exceeds-memory-limit.md): The first start with a lower memory limit loads the whole log of the previous run (open).
 - [restart-drops-unwritten-copy](bugs/restart-drops-unwritten-copy.md): A restart loses a retained copy that the disk has refused (partly fixed).
 - [retention-unconfirmed-in-outage](bugs/retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
-- [reverted-group-hides-changes](bugs/reverted-group-hides-changes.md): After all disks of a group were reverted, a window misses new writes (partly fixed).
 - [shrink-fails-idle-clients](bugs/shrink-fails-idle-clients.md): After a large shrink, an idle client's first read can spend its timeout on powered-off machines (open).
 - [slow-link-streams-fail](bugs/slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).
 - [slow-voter-blocks-reboot](bugs/slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election (partly fixed).
@@ -492,6 +491,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [retention-setting-lost-on-full-disks](bugs/retention-setting-lost-on-full-disks.md): A retention that was set on full disks reverted at the restart.
 - [retirement-deletes-last-copy](bugs/retirement-deletes-last-copy.md): A returning node deleted the last copy of a range whose former group has retired (fixed).
 - [reverse-paging-repeats-records](bugs/reverse-paging-repeats-records.md): Paging as the manual said omitted records in reverse (fixed).
+- [reverted-group-hides-changes](bugs/reverted-group-hides-changes.md): After all disks of a group were reverted, a window missed new writes.
 - [revoke-foreign-certificate](bugs/revoke-foreign-certificate.md): `cert revoke` confirmed a certificate of another authority (fixed).
 - [rotated-addresses-fail-requests](bugs/rotated-addresses-fail-requests.md): Open clients timed out after all nodes had restarted at each other's addresses.
 - [route-check-skips-groups](bugs/route-check-skips-groups.md): A writer of several groups checked the members of only some.

@@ -24,7 +24,7 @@ Instead the leader answers with the committed value, and the follower names that
 
 If the clock cannot be advanced for a second, the replica answers with its old value. That is safe, and makes the next window repeat records.
 
-Once the clock is above 0, each new leader also logs it before its first write, since [a reverted log](bugs/reverted-group-hides-changes.md) takes the clock back below issued cursors.
+Once the clock is above 0, each new leader also logs it before its first write, and a handoff's target before its activation, since [a reverted log](bugs/reverted-group-hides-changes.md) takes the clock back below issued cursors.
 
 ## Erasures
 

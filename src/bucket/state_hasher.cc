@@ -25,8 +25,9 @@ StateHasher::StateHasher(Runtime& runtime, const GroupState& state)
       hash_(state.deduplication.ComputeHash() + state.retention.cutoff_us +
             ToInteger(state.cluster_version)) {
   for (const OwnedBucket& bucket : state.buckets.GetAll()) {
-    hash_ = ComputeRegionChecksum(bucket.descriptor.GetRegion(),
-                                  hash_ + ToInteger(bucket.descriptor.epoch));
+    hash_ =
+        ComputeRegionChecksum(bucket.descriptor.GetRegion(),
+                              hash_ + ToInteger(bucket.descriptor.epoch) + bucket.untracked_time);
   }
   hash_ = HashChangeHistory(state, hash_);
   for (const KeyRegion& region : state.buckets.ListOwnedRegions(KeyRange::All())) {

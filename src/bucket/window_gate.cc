@@ -8,6 +8,7 @@
 #include "base/upgrade.h"
 #include "bucket/state/change_history.h"
 #include "bucket/state/removal_list.h"
+#include "bucket/state/untracked_changes.h"
 
 namespace rpstore::bucket {
 namespace {
@@ -107,13 +108,15 @@ void WindowGate::StartBarrier(PendingRead read) {
                          Result<std::vector<PinnedInterval>> pinned) mutable {
     if (!pinned) return done(std::move(pinned));
     const CommitTime time = std::max(state.commit_time, committed_time);
-    if (time == 0) {
+    // The buckets get their `untracked_time` with the first clock entry.
+    if (time == 0 || (state.commit_time == 0 && min_time != 0)) {
       return done(MakeError(StatusCode::kUnavailable, "the group has not logged its clock yet"));
     }
     for (PinnedInterval& interval : *pinned) {
       interval.commit_time = time + (IsBugPlanted("window_skips_current_time") ? 1 : 0);
       interval.removals = SubtractLaterErasures(
           ListRemovals(state, interval.range, min_time, kMaxRemovalBytesPerInterval));
+      AddUntrackedRange(state, interval.range, min_time, interval.removals);
     }
     done(std::move(pinned));
   };

@@ -64,10 +64,7 @@ def test_increment_after_a_reversion_to_before_the_first_window(start_cluster, t
     cluster.run_command("put", "R17/new", "value")
     cluster.run_command("backup", target, "--incremental")
     cluster.run_command("backup", target)
-    record_counts = [int(point[3]) for point in list_points(target)]
-    assert record_counts[2] == 1
-    with known_bug("reverted-group-hides-changes"):
-        assert record_counts[1] == 1
+    assert [int(point[3]) for point in list_points(target)] == [0, 1, 1]
 
 
 def test_many_erasures_leave_the_lost_records_in_the_chain(start_cluster, tmp_path):

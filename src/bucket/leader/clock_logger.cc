@@ -22,7 +22,11 @@ CommitTime ToCommitTime(std::uint64_t time_us) { return std::min(time_us / 1000,
 
 }  // namespace
 
-ClockLogger::~ClockLogger() { CompleteCalls(MakeError(MakeNotLeaderStatus(context_.state.group))); }
+ClockLogger::~ClockLogger() {
+  const Status status = MakeNotLeaderStatus(context_.state.group);
+  CompleteCalls(MakeError(status));
+  for (auto& done : wall_time_calls_) context_.host.DeferCallback(std::move(done), status);
+}
 
 void ClockLogger::AdvanceClock(Callback<Result<CommitTime>> done) {
   if (context_.state.cluster_version < ClusterVersion::kRelease07 || calls_.size() >= kMaxCalls) {
@@ -35,10 +39,10 @@ void ClockLogger::AdvanceClock(Callback<Result<CommitTime>> done) {
   ProposeIfDue();
 }
 
-void ClockLogger::RaiseClockForTerm(Task done) {
-  on_term_clock_proposed_ = std::move(done);
+void ClockLogger::RaiseClockToWallTime(Callback<Status> done) {
+  wall_time_calls_.push_back(std::move(done));
   SampleMemberClocks();
-  ProposeTermClockIfDue();
+  ProposeWallTimeIfDue();
 }
 
 void ClockLogger::SampleMemberClocks() {
@@ -57,7 +61,7 @@ void ClockLogger::SampleMemberClocks() {
       if (wire::ClockReading reading; reply && reply->ParseBody(reading)) {
         samples_[id] = {ToCommitTime(reading.time_us()), context_.host.runtime.Now()};
       }
-      ProposeTermClockIfDue();
+      ProposeWallTimeIfDue();
       ProposeIfDue();
     };
     host.transport.Call(member, MessageType::kReadClock, wire::ClockReading(), {}, kSampleTimeout,
@@ -99,9 +103,9 @@ void ClockLogger::ProposeIfDue() {
   }
   is_proposing_ = true;
   next_proposal_time_ = runtime.Now() + kMinProposalInterval;
-  wire::BucketCommand command;
   // Even while it is ahead of the wall clocks, each window must be able to pass the last one.
-  command.set_commit_time(std::max(times[(times.size() - 1) / 2], context_.state.commit_time + 1));
+  const wire::BucketCommand command =
+      MakeClockCommand(std::max(times[(times.size() - 1) / 2], context_.state.commit_time + 1));
   context_.proposer.Propose(command, guard_.Wrap([this](const Status& status) {
     is_proposing_ = false;
     status.ok() ? CompleteCalls(context_.state.commit_time) : CompleteCalls(MakeError(status));
@@ -109,8 +113,8 @@ void ClockLogger::ProposeIfDue() {
   runtime.HitProbe("changes.clock_proposed");
 }
 
-void ClockLogger::ProposeTermClockIfDue() {
-  if (!on_term_clock_proposed_) return;
+void ClockLogger::ProposeWallTimeIfDue() {
+  if (wall_time_calls_.empty()) return;
   const std::vector<CommitTime> times = ListWallTimes(kMaxSampleAge);
   // Two clocks that agree suffice, so a member that is down does not delay the writes.
   const bool is_agreed = times.size() > 1 && times.back() - times.front() <= kMaxAgreeingOffsetMs;
@@ -118,16 +122,21 @@ void ClockLogger::ProposeTermClockIfDue() {
   // The later of two: a value that is too low hides writes, and one that is too high repeats them.
   if (const CommitTime time = times[times.size() / 2]; time > context_.state.commit_time) {
     Runtime& runtime = context_.host.runtime;
-    wire::BucketCommand command;
-    command.set_commit_time(time);
-    if (!context_.replica.Propose(EncodeCommand(command, {}), Urgency::kHigh)) {
-      term_retry_timer_ =
-          runtime.Schedule(kMinProposalInterval, [this] { ProposeTermClockIfDue(); });
+    if (!context_.replica.Propose(EncodeCommand(MakeClockCommand(time), {}), Urgency::kHigh)) {
+      wall_time_retry_timer_ =
+          runtime.Schedule(kMinProposalInterval, [this] { ProposeWallTimeIfDue(); });
       return;
     }
-    runtime.HitProbe("changes.term_clock_proposed");
+    runtime.HitProbe("changes.wall_time_proposed");
   }
-  std::exchange(on_term_clock_proposed_, nullptr)();
+  for (auto& done : std::exchange(wall_time_calls_, {})) done(Status::Ok());
+}
+
+wire::BucketCommand ClockLogger::MakeClockCommand(CommitTime time) const {
+  wire::BucketCommand command;
+  command.set_commit_time(time);
+  if (context_.state.commit_time == 0) command.set_history_age_ms(context_.GetHistoryAgeMs());
+  return command;
 }
 
 void ClockLogger::CompleteCalls(const Result<CommitTime>& result) {

@@ -9,8 +9,9 @@
 namespace rpstore::bucket {
 
 // Advances the group's logged clock when a change window asks for that, and from then on at the
-// start of each term. The clock follows the median of the members' wall clocks. While the log is
-// kept, a wrong value only makes windows repeat records. See journal/change-windows.md.
+// start of each term and before a handoff's activation. The clock follows the median of the
+// members' wall clocks. While the log is kept, a wrong value only makes windows repeat records. See
+// journal/change-windows.md.
 class ClockLogger {
  public:
   explicit ClockLogger(LeaderContext& context) : context_(context) {}
@@ -20,8 +21,9 @@ class ClockLogger {
   // `done` is deferred, and receives the clock once an entry has raised it. Calls share an entry.
   void AdvanceClock(Callback<Result<CommitTime>> done);
   // Raises the clock to the members' wall time, which exceeds the cursors of a log that all members
-  // have lost. `done` runs once that entry is appended or not needed, possibly inline.
-  void RaiseClockForTerm(Task done);
+  // have lost. `done` runs once that entry is appended or not needed, possibly inline. It receives
+  // an error only after this object's destruction.
+  void RaiseClockToWallTime(Callback<Status> done);
   // Asks the other members for their wall clocks, unless it has done so within about a second.
   void SampleMemberClocks();
   // Returns the `recovery_time` of a command: above `surveyed_time`, the group's clock and every
@@ -37,7 +39,8 @@ class ClockLogger {
   // Ascending. Includes this node's.
   std::vector<CommitTime> ListWallTimes(Duration max_sample_age) const;
   void ProposeIfDue();
-  void ProposeTermClockIfDue();
+  void ProposeWallTimeIfDue();
+  wire::BucketCommand MakeClockCommand(CommitTime time) const;
   void CompleteCalls(const Result<CommitTime>& result);
 
   LeaderContext& context_;
@@ -48,8 +51,8 @@ class ClockLogger {
   TimePoint next_proposal_time_ = TimePoint::min();
   bool is_proposing_ = false;
   std::unique_ptr<Timer> timer_;
-  Task on_term_clock_proposed_;  // Set while RaiseClockForTerm is pending.
-  std::unique_ptr<Timer> term_retry_timer_;
+  std::vector<Callback<Status>> wall_time_calls_;  // One per term, and per delivery of a decision.
+  std::unique_ptr<Timer> wall_time_retry_timer_;
   CallbackGuard guard_;
 };
 

@@ -215,6 +215,8 @@ void HandoffDriver::DeliverDecision() {
   FillId(*decision.mutable_id());
   decision.set_committed(committed);
   decision.set_commit_time(GetHandoff().commit_time);
+  decision.set_untracked_time(GetHandoff().untracked_time);
+  command.set_history_age_ms(context_.GetHistoryAgeMs());
   *decision.mutable_retention() = EncodeRetention(GetHandoff().retention);
   CallTarget(std::move(command), {}, kCallTimeout, [this](const Status& status) {
     if (status.code() == StatusCode::kNotFound) return WithholdCopy();

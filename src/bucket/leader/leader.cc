@@ -54,7 +54,9 @@ Leader::Leader(HostContext& host, Replica& replica, const GroupState& state)
   // If all disks were reverted, the logged clock is below cursors that the group has issued.
   if (state.commit_time != 0) {
     writes_.PauseProposals();
-    clock_logger_.RaiseClockForTerm([this] { writes_.ResumeProposals(); });
+    clock_logger_.RaiseClockToWallTime([this](const Status& status) {
+      if (status.ok()) writes_.ResumeProposals();
+    });
   }
 }
 
@@ -135,11 +137,29 @@ void Leader::ReceiveHandoffCommand(const wire::BucketCommand& command, const Sli
       return done({StatusCode::kUnavailable, "the target's memtable flushes lag"});
     }
   }
+  if (command.has_decision()) return ReceiveDecision(command, std::move(done));
+  // The decision will need the samples, and holds the range's writes.
+  if (context_.state.commit_time != 0) clock_logger_.SampleMemberClocks();
   proposer().Propose(command, std::move(done), payload.view());
-  Runtime& runtime = context_.host.runtime;
-  if (command.has_decision()) return runtime.HitProbe("handoff.decision_proposed");
-  runtime.HitProbe(command.chunk().has_preparation() ? "handoff.prepare_proposed"
-                                                     : "handoff.chunk_proposed");
+  context_.host.runtime.HitProbe(command.chunk().has_preparation() ? "handoff.prepare_proposed"
+                                                                   : "handoff.chunk_proposed");
+}
+
+void Leader::ReceiveDecision(const wire::BucketCommand& command, Callback<Status> done) {
+  auto propose = [this, command, done = std::move(done)](const Status& status) mutable {
+    if (!status.ok()) return done(status);
+    if (command.decision().committed() && command.history_age_ms() < context_.GetHistoryAgeMs()) {
+      context_.history_start_time =
+          context_.host.runtime.Now() - std::chrono::milliseconds(command.history_age_ms());
+    }
+    proposer().Propose(command, std::move(done));
+    context_.host.runtime.HitProbe("handoff.decision_proposed");
+  };
+  // After a reversion of either group, both clocks may be below a cursor of the target's keys.
+  const bool has_clock = context_.state.commit_time != 0 || command.decision().commit_time() != 0;
+  command.decision().committed() && has_clock
+      ? clock_logger_.RaiseClockToWallTime(std::move(propose))
+      : propose(Status::Ok());
 }
 
 void Leader::ProposeRecoveryStep(wire::BucketCommand command, Callback<Status> done) {

@@ -49,6 +49,7 @@ class Leader {
 
  private:
   void BeginAttempt(const KeyRegion& region, const GroupRoute& target, Callback<Status> done);
+  void ReceiveDecision(const wire::BucketCommand& command, Callback<Status> done);
   HandoffDriver& AddDriver(AttemptNumber attempt, Callback<Status> on_decided);
 
   LeaderContext context_;

@@ -26,6 +26,7 @@ struct OwnedBucket {
   AttemptNumber attempt = 0;                 // The undecided handoff that includes this bucket.
   SlotMask frozen_slots = SlotMask::None();  // Those that a frozen handoff moves.
   RemovalList removals;
+  CommitTime untracked_time = 0;  // See untracked_changes.h.
 
   // The remaining fields are local to one replica, and never affect the result of an entry.
   WriterFilter writers;

@@ -11,6 +11,7 @@
 #include "bucket/state/source_commands.h"
 #include "bucket/state/state_codec.h"
 #include "bucket/state/target_commands.h"
+#include "bucket/state/untracked_changes.h"
 #include "bucket/state/version_commands.h"
 #include "routing/wire_conversion.h"
 
@@ -72,6 +73,7 @@ Status ApplyMerge(ApplyContext& context, const std::string& key) {
   state.buckets.SetLowBound(*right, left.descriptor.range.low);
   right->descriptor.epoch = std::max(left.descriptor.epoch, right->descriptor.epoch) + 1;
   right->removals.AddRemovals(left.removals, left.descriptor.range);
+  right->untracked_time = std::max(left.untracked_time, right->untracked_time);
   right->writers.Merge(left.writers);
   right->write_rate.Merge(left.write_rate);
   right->read_rate.Merge(left.read_rate);
@@ -136,7 +138,7 @@ Status DispatchCommand(ApplyContext& context, const wire::BucketCommand& command
     case wire::BucketCommand::kChunk:
       return ApplyChunk(context, command.chunk(), payload);
     case wire::BucketCommand::kDecision:
-      return ApplyDecision(context, command.decision());
+      return ApplyDecision(context, command.decision(), command.history_age_ms());
     case wire::BucketCommand::kDeduplicationFloorUs:
       context.state.RaiseDeduplicationFloor(command.deduplication_floor_us());
       context.runtime.HitProbe("bucket.floor_applied");
@@ -168,8 +170,14 @@ Status DispatchCommand(ApplyContext& context, const wire::BucketCommand& command
 
 Status ApplyCommand(ApplyContext& context, const wire::BucketCommand& command,
                     const Slice& payload) {
+  GroupState& state = context.state;
+  const bool had_clock = state.commit_time != 0;
   RP_RETURN_IF_ERROR(DispatchCommand(context, command, payload));
   if (command.recovery_time() != 0) RecordLoss(context, command.recovery_time());
+  if (!had_clock && state.commit_time != 0) {
+    RaiseUntrackedTime(state, KeyRange::All(),
+                       ComputeUntrackedTime(state, command.history_age_ms()));
+  }
   return Status::Ok();
 }
 

@@ -29,8 +29,9 @@ struct OutgoingHandoff {
   Phase phase = Phase::kStreaming;
   // Set by Freeze: the buckets as the target will own them.
   std::vector<BucketDescriptor> buckets;
-  RetentionState retention;    // Set by Commit.
-  CommitTime commit_time = 0;  // Set by Commit.
+  RetentionState retention;       // Set by Commit.
+  CommitTime commit_time = 0;     // Set by Commit.
+  CommitTime untracked_time = 0;  // Set by Commit.
 
   bool IsDecided() const { return phase >= Phase::kCommitted; }
 };

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "bucket/state/ownership_changes.h"
 #include "bucket/state/stored_regions.h"
+#include "bucket/state/untracked_changes.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::bucket {
@@ -103,6 +104,7 @@ Status ApplyCommit(ApplyContext& context, AttemptNumber attempt) {
   GroupState& state = context.state;
   OutgoingHandoff* handoff = FindInPhases(state, attempt, Phase::kFrozen, Phase::kFrozen);
   if (handoff == nullptr) return RefuseStep(context, "Commit", attempt);
+  handoff->untracked_time = GetUntrackedTime(state, handoff->region.range);
   RemoveOwnedRegion(state, handoff->region);
   if (!state.buckets.GetOverlapping(handoff->region.range).empty()) {
     context.runtime.HitProbe("handoff.slots_spread");

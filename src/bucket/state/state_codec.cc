@@ -23,6 +23,7 @@ void EncodeHandoffs(const GroupState& state, wire::BucketCheckpoint& checkpoint)
     message.set_phase(ToInteger(handoff.phase));
     *message.mutable_retention() = EncodeRetention(handoff.retention);
     message.set_commit_time(handoff.commit_time);
+    message.set_untracked_time(handoff.untracked_time);
     EncodeBuckets(handoff.buckets, *message.mutable_buckets());
   }
   for (const auto& [id, handoff] : state.incoming) {
@@ -55,7 +56,8 @@ void DecodeHandoffs(const wire::BucketCheckpoint& checkpoint, GroupState& state)
         .retention = message.has_retention()
                          ? DecodeRetention(message.retention())
                          : RetentionState{.cutoff_us = checkpoint.retention_cutoff_us()},
-        .commit_time = message.commit_time()};
+        .commit_time = message.commit_time(),
+        .untracked_time = message.untracked_time()};
     SetHandoffPhase(state, begin.attempt(), static_cast<OutgoingHandoff::Phase>(message.phase()));
   }
   for (const auto& message : checkpoint.incoming()) {
@@ -107,6 +109,7 @@ wire::BucketCheckpoint EncodeState(const GroupState& state) {
   for (const OwnedBucket& bucket : state.buckets.GetAll()) {
     ToWire(bucket.descriptor, *checkpoint.add_buckets());
     EncodeRemovals(bucket.removals.removals(), *checkpoint.mutable_removals());
+    if (state.commit_time != 0) checkpoint.add_untracked_times(bucket.untracked_time);
   }
   checkpoint.set_commit_time(state.commit_time);
   EncodeBuckets(state.withheld.buckets(), *checkpoint.mutable_withheld());
@@ -143,8 +146,10 @@ Result<std::string> DecodeState(const std::string& manifest, GroupState& state) 
   if (const auto merged = state.deduplication.Merge(checkpoint.deduplication()); !merged) {
     return MakeError(merged.error());
   }
-  for (const wire::Bucket& message : checkpoint.buckets()) {
-    state.buckets.AddBucket({FromWire(message)});
+  for (int index = 0; index < checkpoint.buckets_size(); ++index) {
+    const bool has_time = index < checkpoint.untracked_times_size();
+    state.buckets.AddBucket({.descriptor = FromWire(checkpoint.buckets(index)),
+                             .untracked_time = has_time ? checkpoint.untracked_times(index) : 0});
   }
   AddRemovals(state, DecodeRemovals(checkpoint.removals()));
   state.commit_time = checkpoint.commit_time();

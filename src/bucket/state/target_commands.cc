@@ -10,6 +10,7 @@
 #include "bucket/state/snapshot_chunk.h"
 #include "bucket/state/state_codec.h"
 #include "bucket/state/stored_regions.h"
+#include "bucket/state/untracked_changes.h"
 #include "bucket/state/version_commands.h"
 #include "routing/wire_conversion.h"
 
@@ -168,7 +169,8 @@ Status ApplyChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const 
   return Status::Ok();
 }
 
-Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decision) {
+Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decision,
+                     std::uint64_t history_age_ms) {
   GroupState& state = context.state;
   const wire::HandoffId& id = decision.id();
   const auto position = state.incoming.find({GroupId{id.source()}, id.attempt()});
@@ -190,6 +192,9 @@ Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decisio
     RaiseClock(context, decision.commit_time());
     AddReceivedBuckets(context, handoff.buckets, handoff.writers);
     if (!IsBugPlanted("handoff_drops_removals")) AddRemovals(state, handoff.removals);
+    RaiseUntrackedTime(state, handoff.region.range,
+                       decision.commit_time() == 0 ? ComputeUntrackedTime(state, history_age_ms)
+                                                   : decision.untracked_time());
     context.event->source = GroupId{id.source()};
     context.runtime.HitProbe("handoff.activate_applied");
   } else {

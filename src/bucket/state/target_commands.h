@@ -11,6 +11,7 @@ namespace rpstore::bucket {
 Status ApplyChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const Slice& payload);
 // Activates the staged buckets, or deletes them. Returns kNotFound for the commit of an attempt
 // that was never prepared here.
-Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decision);
+Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decision,
+                     std::uint64_t history_age_ms);
 
 }  // namespace rpstore::bucket
