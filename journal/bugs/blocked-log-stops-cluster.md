@@ -11,6 +11,6 @@ refusing erasures for a log's sake would be a smaller form of the same outage. s
 `O_NONBLOCK` would also change the pipe for every other process that shares it.
 
 A failed `RP_CHECK` prints directly, so its thread blocked before `abort`, and the other event loops of the process kept running. An alarm now ends the process after 2 s.
-A node that fails to start still waits to print its error. It serves nothing meanwhile.
+A node or gateway that failed to start waited to print its error, so its supervisor never restarted it. It now exits after 2 s, with the error's exit status, since systemd must not restart after status 2.
 
-**Tests.** `test_nodes_serve_and_stop_while_their_log_pipe_is_full`, `QueuedLogSinkTest`, `FailedCheckDeathTest`.
+**Tests.** `test_nodes_serve_and_stop_while_their_log_pipe_is_full`, `test_failed_start_exits_while_the_log_pipe_is_full`, `QueuedLogSinkTest`, `FailedCheckDeathTest`.

@@ -25,22 +25,6 @@ std::vector<void (*)(Command&)>& GetRegistrations() {
   return registrations;
 }
 
-int GetExitStatus(StatusCode code) {
-  switch (code) {
-    case StatusCode::kOk:
-      return 0;
-    case StatusCode::kNotFound:
-    case StatusCode::kAlreadyExists:
-      return 1;
-    case StatusCode::kInvalidArgument:
-      return kUsageExitStatus;
-    case StatusCode::kOutcomeUnknown:
-      return 4;
-    default:
-      return 3;
-  }
-}
-
 // CLI11 reads "010" as octal, and saturates a number that overflows.
 Result<std::uint64_t> ParseUnsigned(const std::string& text) {
   if (std::uint64_t value = 0; absl::SimpleAtoi(text, &value)) return value;
@@ -240,6 +224,22 @@ bool Command::HasOption(const std::string& name) const { return app_->count(name
 
 CommandRegistration::CommandRegistration(void (*add_commands)(Command& root)) {
   GetRegistrations().push_back(add_commands);
+}
+
+int GetExitStatus(StatusCode code) {
+  switch (code) {
+    case StatusCode::kOk:
+      return 0;
+    case StatusCode::kNotFound:
+    case StatusCode::kAlreadyExists:
+      return 1;
+    case StatusCode::kInvalidArgument:
+      return kUsageExitStatus;
+    case StatusCode::kOutcomeUnknown:
+      return 4;
+    default:
+      return 3;
+  }
 }
 
 int RunCommandLine(int argument_count, char** arguments) {

@@ -69,6 +69,8 @@ struct CommandRegistration {
   explicit CommandRegistration(void (*add_commands)(Command& root));
 };
 
+int GetExitStatus(StatusCode code);
+
 // Parses the arguments, runs the selected action and returns the exit status.
 int RunCommandLine(int argument_count, char** arguments);
 

@@ -189,6 +189,23 @@ def test_nodes_serve_and_stop_while_their_log_pipe_is_full(start_cluster: Callab
         wait_until(lambda: b"leading group" in (pipe.read(1 << 20) or b""), "the log continues")
 
 
+@pytest.mark.parametrize("command", ["server", "gateway"])
+@pytest.mark.parametrize("failure, exit_status", [("address", 3), ("configuration", 2)])
+def test_failed_start_exits_while_the_log_pipe_is_full(tmp_path: Path, command: str, failure: str,
+                                                       exit_status: int) -> None:
+    read_end, write_end = os.pipe()
+    with open(read_end, "rb"), open(write_end, "wb", buffering=0) as pipe, \
+            socket.create_server(("127.0.0.1", 0)) as listener:
+        pipe.write(bytes(fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        options = (["--data-dir", str(tmp_path / "data"), "--listen", address]
+                   if command == "server" else ["--seeds", address, "--http", address])
+        if failure == "configuration":
+            options += ["--config", str(tmp_path / "missing.toml")]
+        result = subprocess.run([get_binary_path(), command, *options], stderr=pipe, timeout=20)
+    assert result.returncode == exit_status
+
+
 @pytest.mark.skipif(not NamespaceNetwork.is_permitted(), reason="needs user namespaces")
 @pytest.mark.parametrize("container_limit, expected_message", [
     ("max", "--memory-limit 2GiB"),

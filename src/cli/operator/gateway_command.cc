@@ -141,11 +141,10 @@ const CommandRegistration kRegistration([](Command& root) {
   command.SetEnvironmentVariable("--cluster-id", "RPSTORE_CLUSTER_ID");
   command.SetEnvironmentVariable("--tls-dir", "RPSTORE_TLS_DIR");
   command.SetAction([flags, command] {
-    if (!flags->config_path.empty())
-      RP_RETURN_IF_ERROR(flags->ListOptions().ReadFile(flags->config_path, command));
-    Status status = RunGateway(*flags);
-    GetLogger().flush();
-    return status;
+    const Status status = flags->config_path.empty()
+                              ? Status::Ok()
+                              : flags->ListOptions().ReadFile(flags->config_path, command);
+    return EndFailedService(status.ok() ? RunGateway(*flags) : status);
   });
 });
 

@@ -283,10 +283,8 @@ const CommandRegistration kRegistration([](Command& root) {
   auto flags = std::make_shared<ServerFlags>();
   flags->AddTo(command);
   command.SetAction([flags, command] {
-    RP_RETURN_IF_ERROR(flags->Resolve(command));
-    Status status = RunServer(*flags);
-    GetLogger().flush();
-    return status;
+    const Status status = flags->Resolve(command);
+    return EndFailedService(status.ok() ? RunServer(*flags) : status);
   });
 });
 

@@ -1,6 +1,7 @@
 #include "cli/operator/service_options.h"
 
 #include <toml++/toml.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <type_traits>
@@ -123,6 +124,16 @@ void ConfigureServiceProcess() {
   spdlog::sink_ptr& sink = logger.sinks().front();
   sink = std::make_shared<QueuedLogSink>(sink, kMaxQueuedLogBytes);
   logger.flush_on(spdlog::level::critical);  // The process exits after such a message.
+}
+
+Status EndFailedService(Status error) {
+  constexpr unsigned kPrintTimeoutSeconds = 2;
+  GetLogger().flush();
+  static volatile std::sig_atomic_t exit_status = 0;
+  exit_status = GetExitStatus(error.code());
+  std::signal(SIGALRM, [](int /*signal*/) { _exit(exit_status); });
+  alarm(kPrintTimeoutSeconds);
+  return error;
 }
 
 }  // namespace rpstore

@@ -37,5 +37,8 @@ Status ValidateListenAddress(const char* option, const std::string& address, boo
 
 // Keeps the process running through SIGPIPE, SIGHUP and a stalled reader of its log.
 void ConfigureServiceProcess();
+// Flushes the log and returns `error`, for the command to print. If standard error is blocked, the
+// process exits 2 s later with the error's exit status, so that its supervisor sees the failure.
+Status EndFailedService(Status error);
 
 }  // namespace rpstore
