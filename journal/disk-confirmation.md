@@ -83,8 +83,3 @@ on an otherwise idle machine of the same kind. Each is one run, and each read-ba
 | The same | 1,000; 32 | 2,000 | 12.5 s | 10 s | 1 |
 
 An old disk was tested only on four processes and in the simulator.
-
-## Open: a group that is being founded is listed as waiting
-
-Seed 7200400054 of the profile `site-power-loss` fails on 5e0c7c24. A new, empty group elected its first leader while the command ran, and the output listed it as waiting, with "has no replica" for all three voters.
-It served without the command, and no key was affected. The command should leave out a group that has never had a leader, or ask again.

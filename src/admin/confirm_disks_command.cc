@@ -54,7 +54,8 @@ class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
     // The reports are not simultaneous, so a handoff can show a gap once.
     const bool has_gap = cluster.completeness.keys == KeyCoverage::kOwnerlessKeys;
     const bool is_gap_new = !std::exchange(had_gap_, has_gap) && has_gap;
-    if (!has_time || !(is_gap_new || MayProgress(cluster, decisions))) {
+    const bool is_absence_new = RecordAbsentReplicas(cluster);
+    if (!has_time || !(is_gap_new || is_absence_new || MayProgress(cluster, decisions))) {
       return invocation_->reply(FormatJson(DescribeResult(cluster, decisions)));
     }
     if (agreement.ok()) SendAuthorizations(cluster, decisions);
@@ -71,6 +72,21 @@ class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
         serving_groups_.erase(id);
       }
     }
+  }
+
+  // Returns whether a waiting group lacks the replica of an answering voter for the first time.
+  // A group that was founded after the reports were taken does, and needs no confirmation.
+  bool RecordAbsentReplicas(const ClusterReport& cluster) {
+    bool is_new = false;
+    for (const auto& [id, group] : cluster.groups) {
+      const auto lacks_replica = [&cluster, &group = group](NodeId node) {
+        return cluster.reports.contains(node) && group.FindReplica(node) == nullptr;
+      };
+      if (!serving_groups_.contains(id) && absl::c_any_of(group.possible_voters, lacks_replica)) {
+        is_new |= groups_with_absent_replica_.insert(id).second;
+      }
+    }
+    return is_new;
   }
 
   bool MayProgress(const ClusterReport& cluster,
@@ -150,6 +166,7 @@ class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
   const InvocationPointer invocation_;
   std::map<GroupId, raft::Authorization> authorizations_;  // The latest that were sent.
   std::set<GroupId> serving_groups_;
+  std::set<GroupId> groups_with_absent_replica_;
   bool had_gap_ = false;
 };
 

@@ -116,6 +116,23 @@ TEST_F(ConfirmDisksTest, DoesNotSucceedWhileAGroupHasNoRunningReplica) {
   EXPECT_TRUE(result.at("has_ownerless_keys") == true || !result.at("waiting_groups").empty());
 }
 
+// The reports are taken before the new nodes' groups exist, and arrive after their routes.
+TEST_F(ConfirmDisksTest, ListsNoGroupThatIsFoundedDuringTheSurvey) {
+  cluster_.world().network().SetFrameFilter(
+      [](const SimulatedMachine& /*from*/, const SimulatedMachine& /*to*/, const Slice& frame) {
+        const FrameHeader header = DecodeFrame(frame)->header;
+        const bool is_report =
+            header.type == MessageType::kNodeReport && header.kind == FrameKind::kReply;
+        return FrameFault{.extra_delay = is_report ? 500ms : 0ms};
+      });
+  const std::size_t group_count = ConfirmDisks().at("groups");
+  for (int count = 0; count < 150; ++count) {
+    if (count % 30 == 0) cluster_.AddNode();
+    EXPECT_EQ(ConfirmDisks().at("waiting_groups").dump(), "[]");
+  }
+  EXPECT_GT(ConfirmDisks().at("groups"), group_count);
+}
+
 TEST_F(ConfirmDisksTest, IdleNodesReportNoPositions) {
   std::size_t frame_count = 0;
   cluster_.world().RunFor(30s);
