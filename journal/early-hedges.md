@@ -134,4 +134,10 @@ Both comparisons include placement that moves less, so this rule's own gain is u
 ## The refresh of a reader's image is best effort
 
 Its first test passed by luck: gets never fetch a section, so nothing was refreshed, and the test failed on four of six other schedules. With a reader that has fetched sections and has been forwarded since,
-it passes on ten of twelve. The other two are not traced. By reading, a server names a move only if it had cached the former owner, and a redirect, unlike a forward, starts no refresh.
+it passed on 13 of 16. The two failures that we traced had no refresh at all: an established client's read of one range is redirected, and only a forward started the refreshes. Our first guess, an unfetched section, was wrong.
+
+A redirect of a known range now counts too, and the test passes on 25 of 25 schedules. In the model below, the scans with a forward fell from 282, 138 and 173 of 3,000 to 257, 118 and 154, for seeds 1 to 3. The small scans' p99 did not change. No fleet has run it.
+
+    rpstore_fleet_model light-load --servers 24 --routes 200 --preload 100000 --writers 100 --insert-rate 3000 --scan-rate 100 --duration 30 --set bucket-capacity 64KiB
+
+A server still names a move only if it had cached the former owner.

@@ -206,7 +206,7 @@ TEST_P(ColdClientTest, ReaderThatWasForwardedLearnsOfLaterMovesWhileItReadsOther
   for (int count = 0; count < 100; ++count) count_forwards(DrawKey(kHistorySpan));
   world_.RunFor(3s);
   ASSERT_GT(world_.GetProbeCount("client.section_fetched"), fetch_count);
-  // A forward starts the refreshes. A redirect, or a correction that a node pushes, does not.
+  // A forward or a redirect starts the refreshes. A correction that a node pushes does not.
   const std::uint64_t forward_count = reader.core().GetStats().forwards;
   for (int count = 0; reader.core().GetStats().forwards == forward_count; ++count) {
     ASSERT_LT(count, 20);

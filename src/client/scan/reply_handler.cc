@@ -62,6 +62,8 @@ FetchHistory ScanReplyHandler::CountForwards(const ScanSegment& segment,
 void ScanReplyHandler::RequeueRedirected(const PlannedRequest& request, const Peer& next_hop) {
   context_.runtime.HitProbe("client.scan_redirected");
   ++context_.stats.forwards;
+  // A miss fetches its section anyway, and does not show that buckets move.
+  if (!request.is_miss) context_.resolver.RecordForward(request.regions.front().range.low);
   for (const ScanSegment* segment : ListUnanswered(request)) {
     context_.view.InvalidateOwner(segment->region, segment->owner);
     FetchHistory history = CountForwards(*segment, 1);
