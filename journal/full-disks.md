@@ -21,6 +21,16 @@ inserts, puts and incoming handoffs. A full member that is down does not count: 
 The sample is a hint. If another program fills the disk at once, up to 3 s of writes get two copies, as they
 do when a node crashes.
 
+## Pressure on every node
+
+A [fleet run](real-size.md) saw replicas move between equally full servers. On eight simulated nodes, nothing moves while all have pressure (`EqualDisksTest`, 25 schedules). Moves occur only while the disks cross the threshold, and then stop:
+
+| The disks fill | Replacements | Leadership transfers |
+|---|---|---|
+| Evenly, under `scatter` | 0 | 53 |
+| Unevenly, under `balanced`, until six have pressure | 44 | 25 |
+| All at once, by another program | 6 to 8, before every node has measured its disk again | Not counted |
+
 ## Left open
 
 A filling node loses all its replicas, not only enough of them, and membership balancing later gives it
