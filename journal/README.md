@@ -192,6 +192,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [aborted-handoff-stays-open](bugs/aborted-handoff-stays-open.md): An aborted handoff to a group that never started hid ownerless keys from two checks (partly fixed).
 - [b5-round-exceeds-read-budget](bugs/b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes` (partly fixed).
 - [b6-retries-end-before-timeout](bugs/b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
+- [backlogged-client-refuses-after-recovery](bugs/backlogged-client-refuses-after-recovery.md): A few clients refuse inserts for 3 s after their group has recovered (open).
 - [blocked-port-keeps-leader](bugs/blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them (partly fixed).
 - [concurrent-streams-fail-on-slow-link](bugs/concurrent-streams-fail-on-slow-link.md): Many streams of one client time out together on a slow link (open).
 - [existing-buckets-exceed-memory](bugs/existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
@@ -229,6 +230,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [suspended-expiry-blocks-shrink](bugs/suspended-expiry-blocks-shrink.md): A drain of many nodes does not finish while groups have suspended their expiry (open).
 - [two-damaged-blocks-never-heal](bugs/two-damaged-blocks-never-heal.md): Damage on two replicas stays if the intact third one needs a snapshot (partly fixed).
 - [unrepairable-block-stops-writes](bugs/unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again (partly fixed).
+- [unsent-write-is-outcome-unknown](bugs/unsent-write-is-outcome-unknown.md): Writes of many revoked clients end as `outcome_unknown` (open).
 
 ### Closed
 
@@ -318,6 +320,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [forked-child-hangs-at-exit](bugs/forked-child-hangs-at-exit.md): A forked C++ child hung in the destructor of an inherited client.
 - [former-nominee-hides-lost-range](bugs/former-nominee-hides-lost-range.md): A second forced recovery did not list a group whose resumed leader had been nominated in the first.
 - [formula-escape-in-header](bugs/formula-escape-in-header.md): Import kept the `'` that an export puts before a column name.
+- [founded-group-is-listed-as-waiting](bugs/founded-group-is-listed-as-waiting.md): `node confirm-disks` listed a group that was founded during its survey.
 - [frozen-delta-blocks-writes](bugs/frozen-delta-blocks-writes.md): A handoff to a slow target refused writes for many seconds.
 - [full-btrfs-no-restart](bugs/full-btrfs-no-restart.md): A node could not restart on a full copy-on-write file system.
 - [full-log-aborts](bugs/full-log-aborts.md): Commands aborted, or exited 0 with no output, on a full disk.

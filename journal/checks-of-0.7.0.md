@@ -34,6 +34,6 @@ It found no lost write or wrong answer, and two late failovers: [one through a r
 **Seen and not fixed.**
 
 - After both fixes, a few writes still took 2.5 to 3 s in two of 39 pauses of one node. None failed. The cause was not traced; the time is that of the wait for a working recipient.
-- `SaturatedReplicasGetFewLookUpsAndRecoverWithTheirMachines` fails with `RPSTORE_SEED_OFFSET=1` on fd3285f3: the group needs about two seconds longer to recover than the test allows.
+- `SaturatedReplicasGetFewLookUpsAndRecoverWithTheirMachines` fails with `RPSTORE_SEED_OFFSET=1` on fd3285f3: [a few clients recover later than the test allows](bugs/backlogged-client-refuses-after-recovery.md).
 
 `rpstore_simulator --profile upgrade --seed 2` takes 90 s of CPU time, but is no livelock. Its 1,153 scans cross up to thousands of 4 KiB buckets, of which up to 200 move each second. Of those that began after the twelfth second and returned, the slowest took 0.8 s.

@@ -2,13 +2,16 @@
 
 import json
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
 
 from gateway import run_gateway
 from harness import Process, get_binary_path, issue_certificates, run_rpstore, wait_until
+from known_bugs import known_bug
 from previous_release import get_previous_binary_path, restart_with_binary
+from record_files import scan_records
 from test_tls import open_https_connection, send_https_request
 
 PROPAGATION_SECONDS = 5
@@ -186,3 +189,19 @@ def test_revocation_needs_finalized_upgrade(start_tls_cluster, certificates):
     cluster.run_command("upgrade", "finalize")
     run_rpstore(*command, check=True)
     assert all(is_refused_as_revoked(node, certificates["reader"]) for node in cluster.nodes)
+
+
+def test_write_whose_rejected_handshake_is_slow_is_refused(start_tls_cluster, certificates):
+    """The pause stands for the queue of handshakes that hundreds of revoked clients cause."""
+    cluster = start_tls_cluster()
+    cluster.run_command("cert", "revoke", certificates["writer"])
+    node = cluster.nodes[0]
+    node.pause()
+    timer = threading.Timer(4, node.resume)
+    timer.start()
+    result = run_rpstore("put", "key", "value", "--seeds", node.address, "--timeout", "10s",
+                         "--tls-dir", certificates["writer"])
+    timer.join()
+    assert "revoked" in result.stderr and scan_records(cluster) == []
+    with known_bug("unsent-write-is-outcome-unknown"):
+        assert result.stderr.startswith("rpstore: permission_denied")

@@ -9,6 +9,7 @@
 
 #include "protocol/frame.h"
 #include "simulation/harness/route_load.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -201,8 +202,14 @@ TEST_P(HotRouteTest, SaturatedReplicasGetFewLookUpsAndRecoverWithTheirMachines) 
   EXPECT_GT(lookup_count, 0);
   EXPECT_LT(lookup_count, kSlowSeconds * kMaxLookUpsPerSecond);
   for (const std::size_t index : replicas) ScaleCpuCosts(index, 1);
+  const TimePoint idle_time = cluster_.world().Now() + seconds(2);  // The leader has no backlog.
   RunSeconds(3);  // Inserts of the slow period may still time out.
   ExpectRecovery(1);
+  const auto has_late_failure = [idle_time](const RouteLoad& load) {
+    return load.last_failed_start_time() >= idle_time;
+  };
+  EXPECT_INTERMITTENT_KNOWN_BUG("backlogged-client-refuses-after-recovery",
+                                std::ranges::none_of(loads_, has_late_failure));
 }
 
 TEST_P(HotRouteTest, ZoneOfTheLeaderLosesPower) {
