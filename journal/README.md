@@ -199,7 +199,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [expired-write-lands-after-pause](bugs/expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
 - [failing-leader-blocks-group](bugs/failing-leader-blocks-group.md): A leader that could not write its segment files blocked its group (partly fixed).
 - [former-member-deletes-intact-copy](bugs/former-member-deletes-intact-copy.md): A returning former member deleted the only intact copy of a block (partly fixed).
-- [joined-erasures-drop-lost-records](bugs/joined-erasures-drop-lost-records.md): Many erasures remove lost records from later backup points (open).
+- [joined-erasures-drop-lost-records](bugs/joined-erasures-drop-lost-records.md): Many erasures removed lost records from later backup points (fixed).
 - [k1-dead-nodes-revive-group](bugs/k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
 - [k17-silent-zone-fails-inserts](bugs/k17-silent-zone-fails-inserts.md): A few inserts spent their timeout when a zone went silent under a fast-moving tail.
 - [k2-dead-nodes-keep-acknowledging](bugs/k2-dead-nodes-keep-acknowledging.md): Two nodes that were only cut off keep acknowledging writes after a forced recovery (partly fixed).

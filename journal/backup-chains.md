@@ -74,4 +74,4 @@ Linking it would add 6 ms to every command (`rpstore --version` took 14 ms, and 
 ## Not built
 
 - Resuming a killed run. A run retries through node failures from its cursor, but a new process starts again.
-- Pruning and merging old points.
+- Pruning and merging old points. A user [replaces the whole target](../docs/guide/backups.md#bound-the-size-of-a-target).

@@ -44,6 +44,8 @@ struct KeyInterval {
   bool operator==(const KeyInterval&) const = default;
 };
 
+struct RemovedInterval;  // Internal.
+
 // To update a copy, delete `erased` and `lost` from it, store `records`, and then save `cursor`.
 // Each list is ascending, and a window's batches are too.
 struct ChangeBatch {
@@ -54,6 +56,8 @@ struct ChangeBatch {
   std::vector<Record> records;
   std::string cursor;  // Printable ASCII. Continues after this batch, and never expires.
   std::vector<std::shared_ptr<const void>> buffers;  // The memory behind `records`.
+  // For backup chains, which keep lost records: `erased` and `lost`, divided by cause. May be null.
+  std::shared_ptr<const std::vector<RemovedInterval>> removals;
 };
 
 struct ChangeEnd {

@@ -9,8 +9,8 @@
 **Rejected:** letting the erasure win. A listed erasure may precede the loss and be a hull of several, so it can cover records that were live until they were lost. The chain's newest point would then drop their last copy.
 
 **Fix.** The replica has both times, and cuts each loss down to the keys that no later erasure covers (`SubtractLaterErasures`). The protocol and the client are unchanged.
-A list joins its oldest erasures first, so an earlier one moves past the loss only after about 30 later ones: see [joined-erasures-drop-lost-records](joined-erasures-drop-lost-records.md).
+A hull is not subtracted: see [joined-erasures-drop-lost-records](joined-erasures-drop-lost-records.md).
 
-**Limits.** An erasure between the last run and the loss is still undone: it is lost itself, or may be a hull. In a spread range, a sibling's loss still hides the erasure until the next run, since two groups' clocks give no order.
+**Limits.** An erasure between the last run and the loss is still undone, and the restore says so.
 
 **Tests.** `test_erasure_after_a_repair_reaches_the_chain`, `RemovalListTest.OnlyLaterErasuresAreSubtractedFromALoss`.

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/console.h"
 #include "cli/local_path.h"
+#include "transfer/record_output.h"
 #include "transfer/store/s3_store.h"
 #include "transfer/time_parsing.h"
 
@@ -29,6 +30,18 @@ void ReportSkippedPoints(const chain::Catalog& catalog, const chain::Point& chos
     PrintDiagnostic(fmt::format("Skipping point {}, which lacks {}", point.number,
                                 point.DescribeMissingShards()));
   }
+}
+
+Status ReportLostRecords(const chain::PointRestore& restore) {
+  const Result<chain::LostRecords> lost = restore.FindLostRecords();
+  if (!lost) return lost.error();
+  if (lost->count == 0) return Status::Ok();
+  PrintDiagnostic(fmt::format(
+      "The point keeps {} records that the cluster lacked after a forced recovery or a repair, "
+      "from {} to {}. Some may have been erased on purpose, shortly before the loss or "
+      "among many erasures after it: repeat such erasures after the restore",
+      lost->count, QuoteText(lost->first_key), QuoteText(lost->last_key)));
+  return Status::Ok();
 }
 
 // What list-backups prints of a run.
@@ -174,11 +187,9 @@ Result<RestoreSummary> RunPointRestore(Client& client, ObjectStore& store,
   Status status = WriteStandardOutput(fmt::format(
       "{} {}\n", arguments.verify_only ? "Backup intact:" : "Restoring", DescribePoint(*point)));
   if (!status.ok()) return MakeError(std::move(status));
+  status = ReportLostRecords(*restore);
+  if (!status.ok()) return MakeError(std::move(status));
   if (arguments.verify_only) return RestoreSummary{};
-  if (const std::uint64_t count = restore->CountLostIntervals(); count > 0) {
-    PrintDiagnostic(fmt::format(
-        "The point keeps older records in {} intervals of a forced recovery or a repair", count));
-  }
   chain::PointRestoreSummary summary =
       restore->Restore(client, arguments.overwrite, ProgressPrinter("read"));
   RestoreSummary& writes = summary.writes;

@@ -48,12 +48,6 @@ Status ValidateBounds(const ScanQuery& query) {
           "--route, --from-route and --to-route, --prefix, or both --from and --to are required"};
 }
 
-std::string QuoteText(std::string_view text) {
-  std::string quoted = "\"";
-  AppendPrintable(text, quoted);
-  return quoted + '"';
-}
-
 // Returns the count, the first and last key, and the routes of the records that `options` selects.
 Result<std::string> DescribeRecords(Client& client, const ScanOptions& options) {
   std::string first_key;

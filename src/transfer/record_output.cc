@@ -71,4 +71,10 @@ void AppendPrintable(std::string_view bytes, std::string& output) {
   TextWriter(output).AppendPrintable(bytes);
 }
 
+std::string QuoteText(std::string_view text) {
+  std::string quoted = "\"";
+  AppendPrintable(text, quoted);
+  return quoted + '"';
+}
+
 }  // namespace rpstore

@@ -24,5 +24,7 @@ void AppendCsvRow(const Record& record, std::string& output);
 
 // Appends `bytes` for a terminal: control characters and bytes that are not UTF-8 become \xNN.
 void AppendPrintable(std::string_view bytes, std::string& output);
+// Returns `text` as by AppendPrintable, in double quotes.
+std::string QuoteText(std::string_view text);
 
 }  // namespace rpstore

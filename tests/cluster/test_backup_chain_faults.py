@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 
-from known_bugs import known_bug
 from record_files import import_records, scan_records
 from test_backup_chains import erase_all, list_points, lose_backed_up_records, make_route_records
 
@@ -67,18 +66,39 @@ def test_increment_after_a_reversion_to_before_the_first_window(start_cluster, t
     assert [int(point[3]) for point in list_points(target)] == [0, 1, 1]
 
 
-def test_many_erasures_leave_the_lost_records_in_the_chain(start_cluster, tmp_path):
-    target = tmp_path / "chain"
-    cluster, records = lose_backed_up_records(start_cluster, target)
-    cluster.run_command("backup", target, "--incremental")
+def write_and_erase_keys_beside(cluster, records):
+    """Fills the removal list of the bucket, so that a hull encloses `records`."""
     for index in range(100):
-        key = f"{records[-1 - index % 3]['key']}/{index}"
+        key = f"{records[index % len(records)]['key']}/{index}"
         cluster.run_command("put", key, "value")
         cluster.run_command("erase", key)
+
+
+@pytest.mark.parametrize("has_run_after_loss", [True, False])
+def test_many_erasures_leave_the_lost_records_in_the_chain(start_cluster, tmp_path,
+                                                           has_run_after_loss):
+    target = tmp_path / "chain"
+    cluster, records = lose_backed_up_records(start_cluster, target)
+    lost_count = len(records) - len(scan_records(cluster))
+    if has_run_after_loss:
+        cluster.run_command("backup", target, "--incremental")
+    write_and_erase_keys_beside(cluster, records[-3:])
+    cluster.run_command("backup", target, "--incremental")
+    warning = cluster.run_command("restore", target).stderr
+    assert f"keeps {lost_count} records" in warning and f'to "{records[-1]["key"]}"' in warning
+    assert scan_records(cluster) == records
+
+
+def test_erased_records_stay_erased_beside_lost_ones(start_cluster, tmp_path):
+    target = tmp_path / "chain"
+    cluster, records = lose_backed_up_records(start_cluster, target)
+    for record in records[-4], records[-2]:
+        cluster.run_command("put", record["key"], "rewritten")
+    cluster.run_command("backup", target, "--incremental")
+    for record in records[-4], records[-2]:
+        cluster.run_command("erase", record["key"])
+    write_and_erase_keys_beside(cluster, records[-4:])
+    cluster.run_command("erase-range", "--from", records[-1]["key"], "--to", "z")
     cluster.run_command("backup", target, "--incremental")
     cluster.run_command("restore", target)
-    newest_records = scan_records(cluster)
-    cluster.run_command("restore", target, "--as-of", list_points(target)[0][1])
-    assert scan_records(cluster) == records
-    with known_bug("joined-erasures-drop-lost-records"):
-        assert newest_records == records
+    assert scan_records(cluster) == records[:-4] + [records[-3]]

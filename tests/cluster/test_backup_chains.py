@@ -1,6 +1,7 @@
 """Incremental and sharded backups in a directory, against real nodes."""
 
 import re
+import shutil
 import signal
 
 from harness import get_binary_path, run_rpstore, wait_until
@@ -189,6 +190,30 @@ def test_chain_keeps_the_records_that_a_repair_lost(start_cluster, tmp_path):
     assert "keeps their older records" in result.stderr
     cluster.run_command("restore", tmp_path / "chain")
     assert scan_records(cluster) == records
+
+
+def test_new_chain_replaces_one_that_holds_lost_records(start_cluster, tmp_path):
+    """Follows "Bound the size of a target" in docs/guide/backups.md."""
+    old, new = tmp_path / "scans-1", tmp_path / "scans-2"
+    cluster, records = lose_backed_up_records(start_cluster, old)
+    cluster.run_command("backup", new, "--incremental", "--shard", "0/2")
+    assert run_rpstore("restore", new, "--verify-only").returncode == 2
+    cluster.run_command("backup", new, "--incremental", "--shard", "1/2")
+    assert run_rpstore("restore", new, "--verify-only").returncode == 0
+
+    cluster.run_command("backup", old, "--incremental")
+    assert "lost intervals" in list_points(old)[-1][5]
+    assert "records that the cluster lacked" in run_rpstore("restore", old, "--verify-only").stderr
+    cluster.run_command("restore", old)
+    cluster.run_command("backup", old, "--incremental")
+    assert run_rpstore("restore", old, "--verify-only").stderr == ""
+    for index in range(2):
+        cluster.run_command("backup", new, "--incremental", "--shard", f"{index}/2")
+    shutil.rmtree(old)
+
+    other = start_cluster()
+    other.run_command("restore", new)
+    assert scan_records(other) == records
 
 
 def test_only_plain_backups_precede_the_finalized_upgrade(start_cluster, tmp_path):

@@ -6,12 +6,26 @@
 #include "support/memory_object_store.h"
 #include "transfer/backup_format.h"
 #include "transfer/chain/run_reader.h"
+#include "transfer/chain/run_writer.h"
 
 namespace rpstore::chain {
 namespace {
 
-void ReadRecords(ObjectStore& store, const Run& run) {
-  const Lineage lineage = {run, run};
+// Returns a run with a record in most hash slots, to which the parsed intervals can apply.
+Run WriteFullRun(ObjectStore& store) {
+  const RunName name{.first_point = 2, .end = RunName::End{2}};
+  RunWriter writer(store, name, kDefaultBackupPartBytes);
+  for (char key = 1; key < 127; ++key) {
+    RP_CHECK(writer.AddBatch({.records = {{std::string_view(&key, 1), "value"}}}).ok());
+  }
+  return {name, writer.Finish().value()};
+}
+
+void ReadRecords(MemoryObjectStore& store, const Run& run) {
+  static MemoryObjectStore full_store;
+  static const Run kFullRun = WriteFullRun(full_store);
+  store.files().insert(full_store.files().begin(), full_store.files().end());
+  const Lineage lineage = {kFullRun, run, run};
   LineageReader reader(store, lineage, KeyRange::All());
   std::string previous_key;
   for (auto entry = reader.ReadRecord(); entry && *entry != nullptr; entry = reader.ReadRecord()) {

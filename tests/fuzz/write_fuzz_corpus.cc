@@ -103,6 +103,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   rpstore::AddQueries(corpus);
   rpstore::AddWalBatch(corpus);
   corpus.emplace("backup_chain", "00000002-3-of-16-00000000000000ab-5-0000000c-00000002-6.rprun");
+  // A chunk with one BackupRemoval: [a, z), with lost and erased slots.
+  corpus.emplace("backup_chain", "\122\030\012\001a\022\001z\041AAAAAAAA\05188888888");
   corpus.emplace("change_cursor", "3/16");
   corpus.emplace("s3", "<ListBucketResult><Contents><Key>a</Key></Contents></ListBucketResult>");
   corpus.emplace("column_splitter", R"({"a":"Oslo","b":-10.5,"c":[0,true],"time":"2027-01-08 06:00"}

@@ -22,10 +22,13 @@ void RecordErasure(const GroupState& state, OwnedBucket& bucket, const KeyRange&
 
 void RecordLoss(ApplyContext& context, CommitTime recovery_time) {
   RaiseClock(context, recovery_time);
-  if (!context.event || context.event->kind != BucketEvent::Kind::kReceived) return;
+  if (context.received_buckets.empty()) return;
   std::vector<Removal> losses;
-  for (const BucketDescriptor& bucket : context.event->buckets) {
-    losses.push_back({bucket.range, context.state.commit_time, /*is_lost=*/true});
+  for (const BucketDescriptor& bucket : context.received_buckets) {
+    losses.push_back({.range = bucket.range,
+                      .time = context.state.commit_time,
+                      .is_lost = true,
+                      .slots = bucket.slots});
   }
   AddRemovals(context.state, losses);
   context.runtime.HitProbe("changes.loss_recorded");
@@ -45,7 +48,7 @@ std::vector<Removal> ListRemovals(const GroupState& state, const KeyRange& range
   for (const OwnedBucket& bucket : state.buckets.GetOverlapping(range)) {
     for (const Removal& removal : bucket.removals.removals()) {
       if (removal.time < min_time || !removal.range.Overlaps(range)) continue;
-      removals.push_back({removal.range.Intersect(range), removal.time, removal.is_lost});
+      removals.push_back(removal.Intersect(range));
     }
   }
   CoarsenRemovals(removals, max_bytes);
@@ -55,8 +58,8 @@ std::vector<Removal> ListRemovals(const GroupState& state, const KeyRange& range
 std::uint64_t HashChangeHistory(const GroupState& state, std::uint64_t hash) {
   for (const OwnedBucket& bucket : state.buckets.GetAll()) {
     for (const Removal& removal : bucket.removals.removals()) {
-      hash = ComputeRegionChecksum({removal.range},
-                                   hash + 2 * removal.time + (removal.is_lost ? 1 : 0));
+      const std::uint64_t flags = (removal.is_lost ? 1 : 0) + (removal.is_joined ? 2 : 0);
+      hash = ComputeRegionChecksum({removal.range, removal.slots}, hash + 4 * removal.time + flags);
     }
   }
   return hash + state.commit_time;
@@ -65,16 +68,19 @@ std::uint64_t HashChangeHistory(const GroupState& state, std::uint64_t hash) {
 void EncodeRemovals(const std::vector<Removal>& removals, WireRemovals& messages) {
   for (const Removal& removal : removals) {
     wire::Removal& message = *messages.Add();
-    ToWire(removal.range, *message.mutable_range());
+    ToWire(KeyRegion{removal.range, removal.slots}, *message.mutable_range());
     message.set_commit_time(removal.time);
     message.set_is_lost(removal.is_lost);
+    message.set_is_joined(removal.is_joined);
   }
 }
 
 std::vector<Removal> DecodeRemovals(const WireRemovals& messages) {
   std::vector<Removal> removals;
   for (const wire::Removal& message : messages) {
-    removals.push_back({FromWire(message.range()), message.commit_time(), message.is_lost()});
+    KeyRegion region = ParseRegion(message.range());
+    removals.push_back({std::move(region.range), message.commit_time(), message.is_lost(),
+                        message.is_joined(), region.slots});
   }
   return removals;
 }

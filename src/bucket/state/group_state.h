@@ -106,6 +106,8 @@ struct ApplyContext {
   GroupState& state;
   // Set by a command that changes the group's buckets.
   std::optional<BucketEvent> event;
+  // As they arrived. The buckets of `event` also have the slots that the group owned before.
+  std::vector<BucketDescriptor> received_buckets;
 
   void SetEvent(BucketEvent::Kind kind, std::vector<BucketDescriptor> buckets) {
     event = BucketEvent{.kind = kind, .group = state.group, .buckets = std::move(buckets)};

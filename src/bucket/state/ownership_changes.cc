@@ -64,6 +64,7 @@ void AddReceivedBuckets(ApplyContext& context, const std::vector<BucketDescripto
     }
   }
   context.state.has_owned_keys = true;
+  context.received_buckets = buckets;
   context.SetEvent(BucketEvent::Kind::kReceived, std::move(results));
 }
 

@@ -20,6 +20,9 @@ std::size_t GetSizeBytes(const std::vector<Removal>& removals) {
 }
 
 void ExtendToHull(Removal& hull, Removal other) {
+  hull.slots |= other.slots;
+  if (hull.time >= other.time && hull.range.Covers(other.range)) return;
+  hull.is_joined = !hull.is_lost;
   if (other.range.low < hull.range.low) hull.range.low = std::move(other.range.low);
   if (other.range.high > hull.range.high) hull.range.high = std::move(other.range.high);
   hull.time = std::max(hull.time, other.time);
@@ -28,7 +31,7 @@ void ExtendToHull(Removal& hull, Removal other) {
 }  // namespace
 
 void RemovalList::AddRemoval(const Removal& removal, const KeyRange& bounds) {
-  Removal clipped{removal.range.Intersect(bounds), removal.time, removal.is_lost};
+  Removal clipped = removal.Intersect(bounds);
   if (clipped.range.empty()) return;
   // A gather brings back the copies that its spread has made.
   if (std::ranges::find(removals_, clipped) != removals_.end()) return;
@@ -92,12 +95,13 @@ std::vector<Removal> SubtractLaterErasures(const std::vector<Removal>& removals)
     CoverageSet lost(removal.range);
     for (const Removal& other : removals) {
       // A loss raises the clock, so an erasure with its time has followed it.
-      if (!other.is_lost && other.time >= removal.time && other.range.Overlaps(removal.range)) {
+      if (!other.is_lost && !other.is_joined && other.time >= removal.time &&
+          other.range.Overlaps(removal.range)) {
         lost.Remove(other.range);
       }
     }
     for (KeyRange& range : lost.ListCovered(removal.range)) {
-      result.push_back({std::move(range), removal.time, /*is_lost=*/true});
+      result.emplace_back(removal).range = std::move(range);
     }
   }
   return result;

@@ -33,8 +33,8 @@ class RemovalList {
 // each kind is left. Changes their order.
 void CoarsenRemovals(std::vector<Removal>& removals, std::size_t max_bytes);
 
-// Cuts each loss down to the keys that no later erasure covers. A reader that keeps its copy of
-// lost records would otherwise keep those that were erased since.
+// Cuts each loss down to the keys that no later exact erasure covers. A reader that keeps its copy
+// of lost records would otherwise keep those that were erased since.
 std::vector<Removal> SubtractLaterErasures(const std::vector<Removal>& removals);
 
 }  // namespace rpstore::bucket

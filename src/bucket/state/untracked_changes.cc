@@ -32,7 +32,8 @@ void AddUntrackedRange(const GroupState& state, const KeyRange& range, CommitTim
     if (!hull) hull = bucket.descriptor.range;
     hull->high = bucket.descriptor.range.high;
   }
-  if (hull) removals.push_back({.range = hull->Intersect(range), .time = min_time});
+  if (hull)
+    removals.push_back({.range = hull->Intersect(range), .time = min_time, .is_joined = true});
 }
 
 }  // namespace rpstore::bucket

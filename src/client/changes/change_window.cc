@@ -46,16 +46,10 @@ Result<std::uint64_t> HashSelection(const ChangeOptions& options, const KeyRange
   return ComputeChecksum(bytes);
 }
 
-std::vector<KeyInterval> ClipToIntervals(const std::vector<KeyRange>& ranges,
-                                         const KeyRange& bounds) {
-  std::vector<KeyInterval> intervals;
-  for (const KeyRange& range : ranges) {
-    KeyRange part = range.Intersect(bounds);
-    if (part.empty()) continue;
-    intervals.push_back({std::move(part.low)});
-    if (part.high != GetEndKey()) intervals.back().to = std::move(part.high);
-  }
-  return intervals;
+// Appends `range` to `intervals`, or extends the last one if they touch.
+void AppendInterval(const KeyRange& range, std::vector<KeyInterval>& intervals) {
+  if (intervals.empty() || intervals.back().to != range.low) intervals.push_back({range.low});
+  intervals.back().to = range.high == GetEndKey() ? std::nullopt : std::optional(range.high);
 }
 
 // Removes the records of `ranges`, which are ascending and disjoint.
@@ -68,7 +62,7 @@ void RemoveRecords(const std::vector<KeyRange>& ranges, std::vector<Record>& rec
 }
 
 // One window. It scans the changed records, in *spans* that end at that scan's frontier. If a piece
-// has named removals in a span, an ordinary scan rereads those intervals in all hash slots, and its
+// has named removals in a span, a second scan rereads those intervals in all hash slots, and its
 // records replace the changed ones there. A span is delivered in as many batches as that scan has.
 class ChangeWindow final : public Operation {
  public:
@@ -136,25 +130,23 @@ class ChangeWindow final : public Operation {
     delivered_count_ = 0;
     span_end_ = std::min(frontier, range_.high);
     RemoveOtherShards(changes_.records);
-    removals_ = state_->TakeRemovals({position_, span_end_});
-    std::vector<KeyRange> replaced;
-    for (std::vector<KeyRange>* ranges : {&removals_.erased, &removals_.lost}) {
-      std::erase_if(*ranges, [this](const KeyRange& range) {
-        return FindForeignRouteEnd(range.low, options_.shard) >= range.high;
-      });
-      replaced.insert(replaced.end(), ranges->begin(), ranges->end());
-    }
-    if (replaced.empty() || IsBugPlanted("window_skips_reread")) return FinishSpan();
-    std::ranges::sort(replaced, {}, &KeyRange::low);
-    RemoveRecords(replaced, changes_.records);
-    RereadRanges(std::move(replaced));
+    replaced_ = state_->ListRemovedRanges({position_, span_end_});
+    state_->DropRemovalsBefore(span_end_);
+    std::erase_if(replaced_, [this](const KeyRange& range) {
+      return FindForeignRouteEnd(range.low, options_.shard) >= range.high;
+    });
+    if (replaced_.empty()) return FinishSpan();
+    reread_state_ = std::make_shared<WindowState>(state_->MakeRereadState());
+    if (IsBugPlanted("window_skips_reread")) return FinishSpan();
+    RemoveRecords(replaced_, changes_.records);
+    RereadRanges();
   }
 
-  void RereadRanges(std::vector<KeyRange> ranges) {
+  void RereadRanges() {
     context_.runtime.HitProbe("changes.removals_reread");
-    ScanOptions options = MakeScanOptions({ranges.front().low, ranges.back().high});
+    ScanOptions options = MakeScanOptions({replaced_.front().low, replaced_.back().high});
     const auto scan =
-        std::make_shared<ScanExtension>(ScanExtension{std::move(ranges), options_.shard});
+        std::make_shared<ScanExtension>(ScanExtension{replaced_, options_.shard, reread_state_});
     auto deliver = [this, scan](ScanResult current, Callback<bool> resume) {
       RemoveOtherShards(current.records);
       DeliverBatch(std::move(current), std::min(scan->frontier, span_end_), std::move(resume));
@@ -207,9 +199,8 @@ class ChangeWindow final : public Operation {
   }
 
   ChangeBatch AssembleBatch(ScanResult current, const KeyRange& bounds) {
-    ChangeBatch batch{.erased = ClipToIntervals(removals_.erased, bounds),
-                      .lost = ClipToIntervals(removals_.lost, bounds),
-                      .buffers = std::move(current.buffers)};
+    ChangeBatch batch{.buffers = std::move(current.buffers)};
+    if (!replaced_.empty()) AddRemovals(bounds, batch);
     const auto rest = std::span(changes_.records).subspan(delivered_count_);
     const auto end = std::ranges::lower_bound(rest, bounds.high, {}, &Record::key);
     delivered_count_ += end - rest.begin();
@@ -218,6 +209,19 @@ class ChangeWindow final : public Operation {
                        std::back_inserter(batch.records), {}, &Record::key, &Record::key);
     batch.buffers.insert(batch.buffers.end(), changes_.buffers.begin(), changes_.buffers.end());
     return batch;
+  }
+
+  void AddRemovals(const KeyRange& bounds, ChangeBatch& batch) {
+    std::vector<RemovedInterval> removals;
+    for (const KeyRange& range : replaced_) {
+      if (range.Overlaps(bounds))
+        reread_state_->DescribeRemovals(range.Intersect(bounds), removals);
+    }
+    reread_state_->DropRemovalsBefore(bounds.high);
+    for (const RemovedInterval& removal : removals) {
+      AppendInterval(removal.range, removal.lost_slots.empty() ? batch.erased : batch.lost);
+    }
+    batch.removals = std::make_shared<const std::vector<RemovedInterval>>(std::move(removals));
   }
 
   void PassToConsumer(ChangeBatch batch, Callback<bool> resume) {
@@ -259,7 +263,8 @@ class ChangeWindow final : public Operation {
   std::string span_end_;
   ScanResult changes_;
   std::size_t delivered_count_ = 0;  // Of `changes_`.
-  WindowState::Removals removals_;
+  std::vector<KeyRange> replaced_;   // The ranges to reread.
+  std::shared_ptr<WindowState> reread_state_;
   Callback<bool> resume_changes_;  // Not set in the span that follows the scan's end.
 };
 

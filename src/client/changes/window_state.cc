@@ -11,10 +11,30 @@ namespace {
 
 constexpr std::size_t kMaxUndeliveredBytes = std::size_t{256} << 10;
 
+// Returns regions whose ranges tile `range`, each with the slots that `keys` has there.
+std::vector<KeyRegion> TileRange(const CoverageSet& keys, const KeyRange& range) {
+  std::vector<KeyRegion> tiles;
+  std::string low = range.low;
+  for (KeyRegion& region : keys.ListCoveredRegions({range})) {
+    if (low < region.range.low) tiles.push_back({{low, region.range.low}, SlotMask::None()});
+    low = region.range.high;
+    tiles.push_back(std::move(region));
+  }
+  if (low < range.high) tiles.push_back({{std::move(low), range.high}, SlotMask::None()});
+  return tiles;
+}
+
 }  // namespace
+
+WindowState WindowState::MakeRereadState() const {
+  WindowState state(cursor_, shard_, has_copy_, start_time_);
+  state.is_reread_ = true;
+  return state;
+}
 
 void WindowState::FillRequest(TimePoint now, wire::WindowRequest& request) const {
   request.set_min_commit_time(cursor_.min_commit_time);
+  request.set_has_all_records(is_reread_);
   request.set_shard_index(shard_.index);
   request.set_shard_count(shard_.count);
   request.set_elapsed_us((now - start_time_) / std::chrono::microseconds(1));
@@ -37,28 +57,46 @@ Status WindowState::AddPiece(const wire::ScanPiece& piece) {
     cursor_.lowest_clock = window.commit_time();
   }
   if (!has_copy_) return Status::Ok();
-  for (const wire::Range& range : window.erased()) erased_.Add(FromWire(range));
-  for (const wire::Range& range : window.lost()) lost_.Add(FromWire(range));
-  if (window.erased_size() + window.lost_size() > 0) added_bytes_ += window.ByteSizeLong();
+  const SlotMask slots = ParseRegion(piece.range()).slots;
+  for (const wire::Range& range : window.erased()) erased_.Add(FromWire(range), slots);
+  for (const wire::Range& range : window.lost()) {
+    const KeyRegion region = ParseRegion(range);
+    lost_.Add(region.range, region.slots & slots);
+  }
+  for (const auto* ranges : {&window.erased(), &window.lost(), &window.joined()}) {
+    for (const wire::Range& range : *ranges) {
+      removed_.Add(FromWire(range));
+      added_bytes_ += range.ByteSizeLong();
+    }
+  }
   return Status::Ok();
 }
 
 bool WindowState::HasRemovalBefore(const std::string& bound) const {
-  return !erased_.ListCovered({"", bound}).empty() || !lost_.ListCovered({"", bound}).empty();
+  return !ListRemovedRanges({"", bound}).empty();
 }
 
 bool WindowState::IsBatchDue(const std::string& frontier) const {
   return added_bytes_ > kMaxUndeliveredBytes && HasRemovalBefore(frontier);
 }
 
-WindowState::Removals WindowState::TakeRemovals(const KeyRange& range) {
-  Removals removals{.lost = lost_.ListCovered(range)};
-  for (const KeyRange& lost : removals.lost) erased_.Remove(lost);
-  removals.erased = erased_.ListCovered(range);
-  erased_.Remove({"", range.high});
-  lost_.Remove({"", range.high});
+std::vector<KeyRange> WindowState::ListRemovedRanges(const KeyRange& range) const {
+  return removed_.ListCovered(range);
+}
+
+// A replica has cut its later erasures out of a loss, so one that overlaps the loss preceded it.
+void WindowState::DescribeRemovals(const KeyRange& range,
+                                   std::vector<RemovedInterval>& intervals) const {
+  for (const KeyRegion& lost : TileRange(lost_, range)) {
+    for (KeyRegion& erased : TileRange(erased_, lost.range)) {
+      intervals.push_back({std::move(erased.range), lost.slots, erased.slots - lost.slots});
+    }
+  }
+}
+
+void WindowState::DropRemovalsBefore(const std::string& bound) {
+  for (CoverageSet* keys : {&removed_, &erased_, &lost_}) keys->Remove({"", bound});
   added_bytes_ = 0;
-  return removals;
 }
 
 ChangeCursor WindowState::GetResumeCursor(std::string resume_key) const {

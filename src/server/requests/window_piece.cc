@@ -5,7 +5,7 @@
 namespace rpstore {
 
 std::optional<CommitTime> GetChangedAfter(const wire::WindowRequest& window) {
-  if (window.min_commit_time() == 0) return std::nullopt;
+  if (window.min_commit_time() == 0 || window.has_all_records()) return std::nullopt;
   return std::min(window.min_commit_time() - 1, kMaxCommitTime);
 }
 
@@ -15,8 +15,10 @@ void FillWindowPiece(ClusterId cluster_id, const PinnedInterval& interval, const
   piece.set_commit_time(interval.commit_time);
   for (const Removal& removal : interval.removals) {
     if (!removal.range.Overlaps(covered)) continue;
-    ToWire(removal.range.Intersect(covered),
-           removal.is_lost ? *piece.add_lost() : *piece.add_erased());
+    wire::Range* message = removal.is_lost     ? piece.add_lost()
+                           : removal.is_joined ? piece.add_joined()
+                                               : piece.add_erased();
+    ToWire(KeyRegion{removal.range.Intersect(covered), removal.slots}, *message);
   }
 }
 

@@ -47,7 +47,7 @@ Result<std::string> CopyWindow(const RunSource& source, std::string cursor, RunW
     Status write_status;
     ChangeEnd end = source.read_changes({.shard = options.shard, .cursor = cursor},
                                         [&](const ChangeBatch& batch) {
-                                          if (!batch.records.empty() || !batch.erased.empty())
+                                          if (!batch.records.empty() || batch.removals)
                                             retries.NoteProgress();
                                           write_status = writer.AddBatch(batch);
                                           options.report_progress(writer.record_count());

@@ -32,6 +32,12 @@ void AddSummary(const PointRestoreSummary& part, PointRestoreSummary& total) {
   total.extra_count += part.extra_count;
 }
 
+// A full run has no older records that its losses could concern.
+bool HasLoss(const Lineage& lineage) {
+  return std::any_of(lineage.begin() + 1, lineage.end(),
+                     [](const Run& run) { return run.manifest.lost_count() > 0; });
+}
+
 }  // namespace
 
 // Joins the records of one task with the cluster's. It writes only keys that the cluster's stream
@@ -86,7 +92,7 @@ class PointRestore::TaskRun {
           StreamCurrentRecords(client_, selection, [&](const ScanResult& batch) {
             retries.NoteProgress();
             for (const Record& current : batch.records) {
-              if (status.ok() && IsSelected(current.key)) status = CompareRecord(current);
+              if (status.ok() && restore_.IsSelected(current.key)) status = CompareRecord(current);
             }
             return status.ok();
           });
@@ -96,18 +102,12 @@ class PointRestore::TaskRun {
     }
   }
 
-  bool IsSelected(std::string_view key) const {
-    return IsKeyInShard(key, restore_.selection_.shard) &&
-           restore_.selection_.slots.Contains(key) &&
-           (!restore_.route_filter_ || restore_.route_filter_->MatchesKeyInRanges(key));
-  }
-
   Status ReadNextRecord() {
     do {
       const Result<const Entry*> record = reader_.ReadRecord();
       if (!record) return record.error();
       record_ = *record;
-    } while (record_ != nullptr && !IsSelected(record_->key));
+    } while (record_ != nullptr && !restore_.IsSelected(record_->key));
     if (++read_count_ % kProgressIntervalRecords == 0) report_interval_();
     return Status::Ok();
   }
@@ -208,12 +208,30 @@ PointRestoreSummary PointRestore::Restore(
   return total;
 }
 
-std::uint64_t PointRestore::CountLostIntervals() const {
-  std::uint64_t count = 0;
-  for (const Lineage& lineage : lineages_) {
-    for (const Run& run : std::span(lineage).subspan(1)) count += run.manifest.lost_count();
-  }
-  return count;
+Result<LostRecords> PointRestore::FindLostRecords() const {
+  std::mutex mutex;
+  LostRecords lost;
+  const Status status = RunTasks([&](const Task& task) {
+    const Lineage& lineage = lineages_[task.lineage_index];
+    if (!HasLoss(lineage)) return Status::Ok();
+    LineageReader reader(*store_, lineage, task.range);
+    Result<const Entry*> record = reader.ReadRecord();
+    for (; record && *record != nullptr; record = reader.ReadRecord()) {
+      const std::string_view key = (*record)->key;
+      if (!reader.is_record_lost() || !IsSelected(key)) continue;
+      const std::lock_guard lock(mutex);
+      if (lost.count++ == 0 || key < lost.first_key) lost.first_key = key;
+      if (key > lost.last_key) lost.last_key = key;
+    }
+    return record ? Status::Ok() : record.error();
+  });
+  if (!status.ok()) return MakeError(status);
+  return lost;
+}
+
+bool PointRestore::IsSelected(std::string_view key) const {
+  return IsKeyInShard(key, selection_.shard) && selection_.slots.Contains(key) &&
+         (!route_filter_ || route_filter_->MatchesKeyInRanges(key));
 }
 
 // Both shards are remainders of one hash.

@@ -27,6 +27,13 @@ struct PointRestoreSummary {
   std::uint64_t extra_count = 0;  // Selected keys that only the cluster has. They are kept.
 };
 
+// The selected records that a point keeps although the cluster had lost them.
+struct LostRecords {
+  std::uint64_t count = 0;
+  std::string first_key;
+  std::string last_key;
+};
+
 // The part of a complete point that a selection needs. `store` must outlive it.
 class PointRestore {
  public:
@@ -39,8 +46,8 @@ class PointRestore {
   PointRestoreSummary Restore(Client& client, bool overwrite,
                               const std::function<void(std::uint64_t)>& report_progress) const;
 
-  // Returns the number of intervals in which the point keeps records that the cluster had lost.
-  std::uint64_t CountLostIntervals() const;
+  // Reads the selection's chunks again, in the lineages that have a loss.
+  Result<LostRecords> FindLostRecords() const;
 
  private:
   struct Task {
@@ -52,6 +59,7 @@ class PointRestore {
   PointRestore(ObjectStore& store, Selection selection)
       : store_(&store), selection_(std::move(selection)) {}
 
+  bool IsSelected(std::string_view key) const;
   bool NeedsShard(Shard shard) const;
   void AddTasks(std::size_t lineage_index, const KeyRange& range);
   // Calls `run_task` for each task on several threads, and returns the first error.

@@ -55,21 +55,21 @@ Status ChunkReader::MakeDamageStatus(std::string_view reason) const {
 }
 
 Status RunReader::Advance() {
-  if (is_erasure_) {
-    erased_.pop_front();
+  if (is_removal_) {
+    removals_.pop_front();
   } else if (!entries_.empty()) {
     entries_ = entries_.subspan(1);
   }
   while (entries_.empty()) {
     if (!blocks_.empty()) {
       RP_RETURN_IF_ERROR(DecodeNextBlock());
-    } else if (erased_.empty() && chunks_.HasNext()) {
+    } else if (removals_.empty() && chunks_.HasNext()) {
       RP_RETURN_IF_ERROR(LoadChunk());
     } else {
       break;
     }
   }
-  is_erasure_ = !erased_.empty() && (entries_.empty() || erased().low <= entries_.front().key);
+  is_removal_ = !removals_.empty() && (entries_.empty() || removal().range.low <= record().key);
   return Status::Ok();
 }
 
@@ -81,9 +81,10 @@ Status RunReader::LoadChunk() {
   if (!part.ParseFromArray(payload->data(), static_cast<int>(payload->size()))) {
     return chunks_.MakeDamageStatus("malformed chunk");
   }
-  for (const wire::Range& message : part.erased()) {
-    KeyRange interval = clip_.Intersect({message.low(), message.high()});
-    if (!interval.empty()) erased_.push_back(std::move(interval));
+  for (const wire::BackupRemoval& message : part.removals()) {
+    RemovedInterval removal{clip_.Intersect({message.low(), message.high()}),
+                            SlotMask(message.lost_slots()), SlotMask(message.erased_slots())};
+    if (!removal.range.empty()) removals_.push_back(std::move(removal));
   }
   for (std::string& block : *part.mutable_blocks()) blocks_.emplace_back(std::move(block));
   return Status::Ok();
@@ -119,11 +120,12 @@ Result<const Entry*> LineageReader::ReadRecord() {
     const std::size_t run_index = consumed_runs_.emplace_back(heap_.back());
     heap_.pop_back();
     const RunReader& reader = readers_[run_index];
-    if (reader.is_erasure()) {
-      erased_until_[run_index] = reader.erased().high;
+    if (reader.is_removal()) {
+      last_removals_[run_index] = reader.removal();
     } else if (reader.GetKey() > previous_key_) {
       previous_key_ = reader.GetKey();
-      if (!IsErasedByLaterRun(previous_key_, run_index)) return &reader.record();
+      record_state_ = ApplyLaterRemovals(previous_key_, run_index);
+      if (record_state_ != RecordState::kErased) return &reader.record();
     }
   }
 }
@@ -145,10 +147,24 @@ Status LineageReader::RefillHeap() {
   return Status::Ok();
 }
 
-bool LineageReader::IsErasedByLaterRun(std::string_view key, std::size_t run_index) {
-  auto entry = erased_until_.upper_bound(run_index);
-  while (entry != erased_until_.end() && entry->second <= key) entry = erased_until_.erase(entry);
-  return entry != erased_until_.end();
+// No later run has the key, so the cluster lacked it from the first interval that covers it on.
+LineageReader::RecordState LineageReader::ApplyLaterRemovals(std::string_view key,
+                                                             std::size_t run_index) {
+  RecordState state = RecordState::kLive;
+  for (auto entry = last_removals_.upper_bound(run_index); entry != last_removals_.end();) {
+    const RemovedInterval& removal = entry->second;
+    if (removal.range.high <= key) {
+      entry = last_removals_.erase(entry);
+      continue;
+    }
+    if (removal.lost_slots.Contains(key)) {
+      state = RecordState::kLost;
+    } else if (state == RecordState::kLive || removal.erased_slots.Contains(key)) {
+      return RecordState::kErased;
+    }
+    ++entry;
+  }
+  return state;
 }
 
 Status VerifyRun(ObjectStore& store, const Run& run, const KeyRange& range) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "client/changes/removed_interval.h"
 #include "format/block.h"
 #include "transfer/chain/manifest.h"
 
@@ -31,7 +32,7 @@ class ChunkReader {
   Slice buffer_;  // Whole chunks, from `next_index_` on.
 };
 
-// Iterates over a run's erased intervals and records in `range`, by key. An interval precedes the
+// Iterates over a run's removed intervals and records in `range`, by key. An interval precedes the
 // records in it.
 class RunReader {
  public:
@@ -41,10 +42,10 @@ class RunReader {
   // Moves to the next item, or the first. Invalidates the views of the current one.
   Status Advance();
 
-  bool IsAtEnd() const { return !is_erasure_ && entries_.empty(); }
-  bool is_erasure() const { return is_erasure_; }
-  std::string_view GetKey() const { return is_erasure_ ? erased().low : entries_.front().key; }
-  const KeyRange& erased() const { return erased_.front(); }
+  bool IsAtEnd() const { return !is_removal_ && entries_.empty(); }
+  bool is_removal() const { return is_removal_; }
+  std::string_view GetKey() const { return is_removal_ ? removal().range.low : record().key; }
+  const RemovedInterval& removal() const { return removals_.front(); }
   const Entry& record() const { return entries_.front(); }
 
  private:
@@ -56,11 +57,11 @@ class RunReader {
   ChunkReader chunks_;
   // The rest of the current chunk.
   KeyRange clip_;
-  std::deque<KeyRange> erased_;
+  std::deque<RemovedInterval> removals_;
   std::deque<Slice> blocks_;
   DecodedEntries decoded_;
   std::span<const Entry> entries_;
-  bool is_erasure_ = false;
+  bool is_removal_ = false;
 };
 
 // Merges the runs of a lineage into the records that they leave in `range`, in key order.
@@ -70,18 +71,25 @@ class LineageReader {
 
   // Returns nullptr after the last record. The entry is valid until the next call.
   Result<const Entry*> ReadRecord();
+  // Whether the cluster lacked the last returned record, because of a forced recovery or a repair.
+  // It may also have been erased, just before the loss or as part of a hull.
+  bool is_record_lost() const { return record_state_ == RecordState::kLost; }
 
  private:
+  enum class RecordState : std::uint8_t { kLive, kLost, kErased };
+
   bool IsAfter(std::size_t left_run, std::size_t right_run) const;
   // Advances the run that was taken from the heap last, or at first all, and adds it again.
   Status RefillHeap();
-  bool IsErasedByLaterRun(std::string_view key, std::size_t run_index);
+  // Applies the intervals of the runs after `run_index` to that run's record of `key`.
+  RecordState ApplyLaterRemovals(std::string_view key, std::size_t run_index);
 
   std::deque<RunReader> readers_;
   std::vector<std::size_t> heap_;  // Of indexes in `readers_`.
   std::vector<std::size_t> consumed_runs_;
-  std::map<std::size_t, std::string> erased_until_;  // The end of each run's last interval.
-  std::string previous_key_;                         // No valid key is empty.
+  std::map<std::size_t, RemovedInterval> last_removals_;  // By the index of their run.
+  std::string previous_key_;                              // No valid key is empty.
+  RecordState record_state_ = RecordState::kLive;
 };
 
 // Checks the checksum of every chunk of `run` that overlaps `range`.

@@ -1,5 +1,7 @@
 #include "transfer/chain/run_writer.h"
 
+#include <span>
+
 #include "base/checksum.h"
 #include "base/error.h"
 #include "format/block_builder.h"
@@ -14,7 +16,7 @@ constexpr std::size_t kMaxEncodingChunks = 8;
 constexpr std::size_t kMaxFileWrites = 4;
 
 // The manifest has the chunk's key range.
-std::string EncodeChunk(Timestamp start_time, const std::vector<KeyRange>& erased,
+std::string EncodeChunk(Timestamp start_time, const std::vector<RemovedInterval>& removals,
                         const ChunkRecords& records) {
   std::vector<Entry> entries;
   entries.reserve(records.sizes.size());
@@ -25,10 +27,12 @@ std::string EncodeChunk(Timestamp start_time, const std::vector<KeyRange>& erase
   }
   wire::BackupPart part;
   part.set_start_time_us(start_time.time_since_epoch().count());
-  for (const KeyRange& interval : erased) {
-    wire::Range& message = *part.add_erased();
-    message.set_low(interval.low);
-    message.set_high(interval.high);
+  for (const RemovedInterval& removal : removals) {
+    wire::BackupRemoval& message = *part.add_removals();
+    message.set_low(removal.range.low);
+    message.set_high(removal.range.high);
+    message.set_lost_slots(removal.lost_slots.bits());
+    message.set_erased_slots(removal.erased_slots.bits());
   }
   for (const Slice& block : EncodeBlocks(entries, {.codec = BlockCodec::kColumns})) {
     part.add_blocks(block.data(), block.size());
@@ -44,19 +48,20 @@ RunWriter::RunWriter(ObjectStore& store, const RunName& name, std::uint64_t part
 Status RunWriter::AddBatch(const ChangeBatch& batch) {
   manifest_.set_record_count(manifest_.record_count() + batch.records.size());
   manifest_.set_erased_count(manifest_.erased_count() + batch.erased.size());
-  // A lost interval hides nothing: the earlier runs may have the last copy of its records.
   manifest_.set_lost_count(manifest_.lost_count() + batch.lost.size());
-  auto interval = batch.erased.begin();
+  std::span<const RemovedInterval> removals;
+  if (batch.removals) removals = *batch.removals;
+  auto removal = removals.begin();
   for (const Record& record : batch.records) {
-    for (; interval != batch.erased.end() && interval->from <= record.key; ++interval) {
-      RP_RETURN_IF_ERROR(AddErased(*interval));
+    for (; removal != removals.end() && removal->range.low <= record.key; ++removal) {
+      RP_RETURN_IF_ERROR(AddRemoval(*removal));
     }
     RP_RETURN_IF_ERROR(CloseChunkIfFull(record.key));
     records_.bytes.append(record.key).append(record.value);
     records_.sizes.emplace_back(record.key.size(), record.value.size());
     chunk_raw_bytes_ += record.key.size() + record.value.size() + kEntryOverheadBytes;
   }
-  for (; interval != batch.erased.end(); ++interval) RP_RETURN_IF_ERROR(AddErased(*interval));
+  for (; removal != removals.end(); ++removal) RP_RETURN_IF_ERROR(AddRemoval(*removal));
   return Status::Ok();
 }
 
@@ -76,10 +81,10 @@ void RunWriter::Discard() {
   }
 }
 
-Status RunWriter::AddErased(const KeyInterval& interval) {
-  RP_RETURN_IF_ERROR(CloseChunkIfFull(interval.from));
-  erased_.push_back({interval.from, interval.to.value_or(GetEndKey())});
-  const KeyRange& range = erased_.back();
+Status RunWriter::AddRemoval(const RemovedInterval& removal) {
+  const KeyRange& range = removal.range;
+  RP_RETURN_IF_ERROR(CloseChunkIfFull(range.low));
+  removals_.push_back(removal);
   chunk_raw_bytes_ += range.low.size() + range.high.size() + kEntryOverheadBytes;
   return Status::Ok();
 }
@@ -90,15 +95,16 @@ Status RunWriter::CloseChunkIfFull(std::string_view key) {
 }
 
 Status RunWriter::CloseChunk(std::string high) {
-  std::vector<KeyRange> erased = std::exchange(erased_, {});
-  if (!erased.empty() && erased.back().high > high) {
-    erased_.push_back({high, std::exchange(erased.back().high, high)});
-    if (erased.back().empty()) erased.pop_back();
+  std::vector<RemovedInterval> removals = std::exchange(removals_, {});
+  if (!removals.empty() && removals.back().range.high > high) {
+    removals_.emplace_back(removals.back()).range.low = high;
+    removals.back().range.high = high;
+    if (removals.back().range.empty()) removals.pop_back();
   }
   low_ = high;
   encoding_chunks_.push_back({std::move(high), std::exchange(chunk_raw_bytes_, 0),
                               std::async(std::launch::async, EncodeChunk, name_.start_time,
-                                         std::move(erased), std::exchange(records_, {}))});
+                                         std::move(removals), std::exchange(records_, {}))});
   return encoding_chunks_.size() < kMaxEncodingChunks ? Status::Ok() : AppendOldestChunk();
 }
 

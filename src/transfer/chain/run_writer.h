@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/changes/removed_interval.h"
 #include "transfer/chain/manifest.h"
 
 namespace rpstore::chain {
@@ -37,7 +38,7 @@ class RunWriter {
     std::future<std::string> payload;
   };
 
-  Status AddErased(const KeyInterval& interval);
+  Status AddRemoval(const RemovedInterval& removal);
   // Starts a new chunk at `key` if the open one is full.
   Status CloseChunkIfFull(std::string_view key);
   Status CloseChunk(std::string high);
@@ -52,7 +53,7 @@ class RunWriter {
 
   // The open chunk. Its last interval may extend beyond the key at which it is closed.
   std::string low_;
-  std::vector<KeyRange> erased_;
+  std::vector<RemovedInterval> removals_;
   ChunkRecords records_;
   std::uint64_t chunk_raw_bytes_ = 0;
   std::deque<EncodingChunk> encoding_chunks_;

@@ -68,6 +68,15 @@ TEST(RemovalListTest, KeepsTheNewestRemovalsExact) {
   }
 }
 
+TEST(RemovalListTest, HullIsNotSubtractedFromALoss) {
+  std::vector<Removal> removals = {
+      {{"a", "z"}, 5, /*is_lost=*/true}, {{"b", "c"}, 6}, {{"x", "y"}, 7}};
+  CoarsenRemovals(removals, 0);
+  const std::vector<Removal> expected = {{.range = {"b", "y"}, .time = 7, .is_joined = true},
+                                         {{"a", "z"}, 5, /*is_lost=*/true}};
+  EXPECT_EQ(SubtractLaterErasures(removals), expected);
+}
+
 TEST(RemovalListTest, OnlyLaterErasuresAreSubtractedFromALoss) {
   const Removal earlier{{"b", "c"}, 4};
   const Removal later{{"d", "e"}, 5};

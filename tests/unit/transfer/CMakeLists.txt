@@ -1,1 +1,1 @@
-rpstore_add_test(transfer rpstore_transfer rpstore_test_support)
+rpstore_add_test(transfer rpstore_transfer rpstore_server rpstore_test_support)

@@ -141,11 +141,18 @@ class ChainModel {
     ChangeBatch batch;
     std::ranges::copy_if(records, std::back_inserter(batch.records),
                          [&](const Record& record) { return bounds.Contains(record.key); });
+    std::vector<RemovedInterval> removals;
     for (const KeyRange& range : erased) {
       const KeyRange part = range.Intersect(bounds);
-      if (!part.empty()) batch.erased.push_back({part.low, part.high});
+      if (part.empty()) continue;
+      batch.erased.push_back({part.low, part.high});
+      removals.push_back({.range = part, .erased_slots = SlotMask::All()});
     }
-    if (batch.erased.empty() && Draw(2) == 0) batch.lost.push_back({bounds.low, bounds.high});
+    if (batch.erased.empty() && Draw(2) == 0) {
+      batch.lost.push_back({bounds.low, bounds.high});
+      removals.push_back({.range = bounds, .lost_slots = SlotMask::All()});
+    }
+    batch.removals = std::make_shared<const std::vector<RemovedInterval>>(std::move(removals));
     return batch;
   }
 
