@@ -77,8 +77,9 @@ std::size_t RankBySorting(std::span<std::uint64_t> times, std::span<std::uint64_
 std::size_t RankByBitmap(std::span<std::uint64_t> times, CommitTime min_time, CommitTime max_time,
                          std::span<std::uint64_t> distinct_times) {
   constexpr std::size_t kWordBits = 64;
-  absl::FixedArray<std::uint64_t, kMaxBitmapSpan / kWordBits> words(
-      (max_time - min_time) / kWordBits + 1, 0);
+  std::array<std::uint64_t, kMaxBitmapSpan / kWordBits> bitmap;
+  const auto words = std::span(bitmap).first((max_time - min_time) / kWordBits + 1);
+  std::ranges::fill(words, 0);
   for (const CommitTime time : times)
     words[(time - min_time) / kWordBits] |= std::uint64_t{1} << (time - min_time) % kWordBits;
   std::array<std::uint16_t, kMaxBitmapSpan> indexes;  // Set only at the offsets of `times`.

@@ -11,9 +11,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
+LoadMeter::BusySampler MakeConstantSampler(double busy_fraction) {
+  return [busy_fraction](Duration) { return busy_fraction; };
+}
+
 TEST(LoadMeterTest, QueueDelayIsTheMeanOfTheLastWindow) {
   const TimePoint start;
-  LoadMeter meter(start, [](Duration) { return 0.0; });
+  LoadMeter meter(start, MakeConstantSampler(0));
   meter.RecordQueueDelay(start + 10ms, 2ms);
   meter.RecordQueueDelay(start + 90ms, 6ms);
   EXPECT_EQ(meter.GetLoad(start + 110ms).queue_delay, 4ms);
@@ -23,7 +27,7 @@ TEST(LoadMeterTest, QueueDelayIsTheMeanOfTheLastWindow) {
 
 TEST(LoadMeterTest, BusyFractionFollowsAStepWithinASecond) {
   TimePoint now;
-  LoadMeter meter(now, [](Duration) { return 1.0; });
+  LoadMeter meter(now, MakeConstantSampler(1));
   EXPECT_LT(meter.GetLoad(now += 250ms).busy_fraction, 0.5);
   EXPECT_GT(meter.GetLoad(now += 750ms).busy_fraction, 0.8);
 }

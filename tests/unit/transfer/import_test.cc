@@ -554,7 +554,8 @@ TEST(RecordOutputTest, JsonEscapesDoNotDependOnTheOffset) {
   for (const char neighbor : {'a', '"', '!', '#', ']'}) {
     for (int byte = 0; byte < 0x80; ++byte) {
       for (std::size_t offset = 0; offset < 32; ++offset) {
-        std::string text = std::string(32, neighbor) + "é and \"more\" text";
+        std::string text(32, neighbor);
+        text += "é and \"more\" text";
         text[offset] = static_cast<char>(byte);
         std::string output;
         AppendJsonString(text, output);
