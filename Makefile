@@ -5,7 +5,7 @@ PYTHON := /usr/bin/python3
 # The stages of scripts/stages.py that each check needs.
 STAGES_test-unit := unit unit-threads
 STAGES_test-cluster := cluster
-STAGES_test-sanitizers := asan asan-threads tsan
+STAGES_test-sanitizers := asan-long asan asan-threads tsan
 STAGES_test-fuzzers := fuzzers
 STAGES_test-models := models
 STAGES_test-planted-bugs := planted-bugs

@@ -17,8 +17,10 @@ class Stage:
 # These suites use threads and real clocks. The others run on the simulated runtime.
 _THREADED_SUITES = ("runtime", "client", "transfer", "workload")
 _THREADED_LABELS = f"'^({'|'.join(_THREADED_SUITES)})$'"
+_THREADED_OR_LONG_LABELS = f"'^({'|'.join(_THREADED_SUITES)}|long)$'"
 
-# Of the stages whose dependencies have passed, the first in this list starts first.
+# Of the stages whose dependencies have passed, the first in this list starts first. Builds
+# precede tests, so that no timed stage starts late, and the last stages consist of short jobs.
 STAGES = (
     Stage("programs",
           "scripts/build.sh release rpstore rpstore_shared _native client_benchmark"
@@ -33,15 +35,17 @@ STAGES = (
           " --durations 10 tests",
           ("packages", "previous-release"), is_timed=True),
     Stage("asan-build", "scripts/build.sh asan rpstore_test_programs", is_critical=True),
-    Stage("asan", f"scripts/run_ctest.sh asan --label-exclude {_THREADED_LABELS}",
-          ("asan-build",), is_critical=True),
+    Stage("asan-long", "scripts/run_ctest.sh asan --label-regex '^long$'", ("asan-build",),
+          is_critical=True),
     Stage("unit-build", "scripts/build.sh release all rpstore_planted_simulator", ("programs",)),
-    Stage("unit", f"scripts/run_ctest.sh release --label-exclude {_THREADED_LABELS}",
-          ("unit-build",)),
-    Stage("planted-bugs", "scripts/check_planted_bugs.sh", ("unit-build",)),
+    Stage("asan", f"scripts/run_ctest.sh asan --label-exclude {_THREADED_OR_LONG_LABELS}",
+          ("asan-build",)),
     Stage("tsan-build",
           "scripts/build.sh tsan " + " ".join(f"{suite}_test" for suite in _THREADED_SUITES)),
     Stage("fuzzers-build", "scripts/build.sh fuzz fuzzers"),
+    Stage("unit", f"scripts/run_ctest.sh release --label-exclude {_THREADED_LABELS}",
+          ("unit-build",)),
+    Stage("planted-bugs", "scripts/check_planted_bugs.sh", ("unit-build",)),
     Stage("models", "spec/run.sh"),
     Stage("lint", "scripts/lint.sh"),
     Stage("unit-threads", f"scripts/run_ctest.sh release --label-regex {_THREADED_LABELS}",

@@ -22,18 +22,18 @@ target_link_libraries(rpstore_planted_simulator PRIVATE rpstore_simulator_object
 set_target_properties(rpstore_planted_simulator PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 rpstore_use_precompiled_header(rpstore_planted_simulator library)
 
-# Seeds 1 to 100, and 101 to 110 twice, as separate tests so that CTest runs them in parallel.
-foreach(seed RANGE 1 96 5)
-  add_test(NAME simulator_seeds_${seed} COMMAND rpstore_simulator --first-seed ${seed}
-                                                --seed-count 5)
-endforeach()
-foreach(seed RANGE 101 110)
-  add_test(NAME simulator_replay_${seed} COMMAND rpstore_simulator --first-seed ${seed}
-                                                 --seed-count 1 --check-replay)
-endforeach()
+# Defines the test simulator_<name>_<seed> for each seed, so that CTest runs the seeds in parallel.
+# The remaining arguments are the simulator's options.
+function(rpstore_add_seed_tests name first_seed last_seed)
+  foreach(seed RANGE ${first_seed} ${last_seed})
+    add_test(NAME simulator_${name}_${seed} COMMAND rpstore_simulator --seed ${seed} ${ARGN})
+  endforeach()
+endfunction()
+
+rpstore_add_seed_tests(mixed 1 100)
+rpstore_add_seed_tests(replay 101 110 --check-replay)
 foreach(profile data-loss quorum-loss hot-group one-failure site-power-loss upgrade)
-  add_test(NAME simulator_profile_${profile} COMMAND rpstore_simulator --profile ${profile}
-                                                     --seed-count 10)
+  rpstore_add_seed_tests(${profile} 1 10 --profile ${profile})
 endforeach()
 add_test(NAME simulator_one_way_cut COMMAND rpstore_simulator --profile one-failure --seed
                                             2600001665)
@@ -55,4 +55,7 @@ add_dependencies(rpstore_test_programs rpstore_simulator rpstore_fleet_model)
 rpstore_add_test(simulation rpstore_sim_cluster rpstore_salvage rpstore_test_support rpstore_http)
 get_property(simulator_tests DIRECTORY PROPERTY TESTS)
 set_tests_properties(${simulator_tests} PROPERTIES COST 2)
+# These seeds draw block loads into buckets of 4 KiB. scripts/stages.py gives the label priority.
+set_tests_properties(simulator_upgrade_2 simulator_one-failure_2 simulator_mixed_2 simulator_mixed_29
+                     simulator_mixed_36 simulator_replay_102 PROPERTIES COST 5 LABELS long)
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_LIST_DIR}/test_costs.cmake)
