@@ -60,6 +60,25 @@ range; the cause was not established.
 | Defining only the selected command's options | 1.3 ms until the first byte |
 | Huge pages for its heaps | None: 5,700 page faults became 1,000, but a piped scan took 58 ms instead of 56. Removed |
 
+## A second profile
+
+On a busy AMD EPYC virtual machine, Python's 50,000 rows of all columns took 20 to 25 ms of client CPU time: about a third for decoding, and 45% for splitting and typing. That is at least 7 ms on three cores.
+The variants ran at the same time on one core, which shares the noise but inflates the times. Each cell has three rounds.
+
+| Cumulative change | Instructions per record | Cells, ns | Typed columns, ns |
+|---|---|---|---|
+| Before | 1,636 | 116, 116, 140 | 218, 196, 225 |
+| Keys reuse the previous key's hour; integers are parsed without a second validation | 1,471 | 101, 99, 121 | 197, 183, 203 |
+| The cache of layouts uses AVX2 | 1,329 | 92, 91, 107 | 187, 180, 196 |
+
+CSV columns gained 8%, and the irregular sample nothing. Two concurrent Python clients took 25.5, 25.1, 24.7 ms of CPU time per query before and 24.5, 20.9, 23.0 after. The p50 stayed within the noise, at 11 to 14 ms, so the target is still missed.
+Typed columns straight from the encoded fields would save an estimated half. That was not built: it needs a merge of overlapping runs for each column, and a second source of rows in the ordered stream.
+
+**Huge pages for the command line were tried again, and removed again.** Page faults are a third of its CPU time here. Huge pages cut that time by 22 to 27% and the p50 by 4 to 19 ms, but the p99 rose in all six pairs of 100 calls,
+for example from 112 to 164 ms and from 103 to 105. The kernel reported no compaction, so the likely cause is the host's first touch of 2 MiB. They also added 40 to 50 MB of resident memory.
+
+A command that reads one record took 15 to 17 ms of CPU time, about half of it for loading 31 shared libraries. Linking fewer of them is the largest gain left for the command line.
+
 ## What went wrong
 
 - Twelve requests for 258 sparse columns took a node with a limit of 256 MiB to 254 MiB, against about 200 before. Wide rows now have smaller chunks, and HTTP formats early only below half its budget: 177 to 217 in four runs.

@@ -141,6 +141,8 @@ Timestamp KeyTimeReader::ReadTime(std::string_view key) {
   const std::optional<DecodedKey> decoded = DecodeKey(key);
   if (!decoded) return Timestamp::max();
   hour_prefix_ = key.substr(0, decoded->route.size() + kMinute.offset);
+  route_size_ = decoded->route.size();
+  id_offset_ = route_size_ + kTimeTemplate.size();
   hour_ = chrono::floor<chrono::hours>(decoded->time);
   return decoded->time;
 }

@@ -156,7 +156,8 @@ bool ColumnSplitter::ParseMembers(const Record& record, const std::optional<Deco
 
 [[gnu::always_inline]] inline void ColumnSplitter::SplitRecord(const Record& record,
                                                                std::size_t row) {
-  const std::optional<DecodedKey> key = decodes_keys_ ? DecodeKey(record.key) : std::nullopt;
+  const std::optional<DecodedKey> key =
+      decodes_keys_ ? key_reader_.ReadKey(record.key) : std::nullopt;
   (key ? required_.has_codec_key : required_.has_other_key) = true;
   if (key) {
     SetCell(route_column_, row, {CellType::kBytes, key->route});
@@ -175,6 +176,7 @@ bool ColumnSplitter::ParseMembers(const Record& record, const std::optional<Deco
 const CellTable& ColumnSplitter::SplitRecords(std::span<const Record> records,
                                               std::size_t first_row) {
   table_.Reset(column_count_, records.size(), first_row);
+  key_reader_ = {};  // It points into the previous records.
   for (std::size_t row = 0; row < records.size(); ++row) {
     PrefetchLaterRecord(records, row);
     SplitRecord(records[row], row);

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "format/key_time_reader.h"
 #include "query/cell_table.h"
 #include "query/cell_time.h"
 #include "query/json_members.h"
@@ -86,6 +87,7 @@ class ColumnSplitter {
   // The first stands for the start of an object, and for each member without a column.
   std::vector<MemberColumns> members_{1};
   absl::flat_hash_map<std::string, std::size_t> member_indexes_;
+  KeyTimeReader key_reader_;
   JsonMemberReader reader_;
   ObjectLayoutCache layouts_;  // Its tags are indexes in `members_`.
   std::vector<std::uint32_t> tags_;

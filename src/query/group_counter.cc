@@ -125,6 +125,26 @@ void SortAndMergeGroups(std::vector<Group>& groups, std::size_t column_count) {
   groups.resize(size);
 }
 
+Status CheckLimits(std::size_t group_count, std::size_t cell_bytes) {
+  if (group_count <= kMaxGroups && cell_bytes <= kMaxGroupBytes) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument,
+                    "the result has over {} groups or {}; narrow the range, group by fewer columns "
+                    "or use a longer interval",
+                    kMaxGroups, FormatSize(kMaxGroupBytes));
+}
+
+// `chunk` is an element of GroupCounter::counted_chunks_.
+void AppendCountedGroups(std::string_view chunk, std::size_t column_count,
+                         std::vector<Group>& groups) {
+  while (!chunk.empty()) {
+    const auto weight = format::LoadInteger<std::uint64_t>(chunk.data());
+    chunk.remove_prefix(sizeof(weight));
+    const char* const start = chunk.data();
+    for (std::size_t column = 0; column < column_count; ++column) DecodeCell(chunk);
+    groups.push_back({{start, chunk.data()}, weight});
+  }
+}
+
 CellTable MakeTable(std::span<const Group> groups, std::size_t column_count,
                     std::size_t first_row) {
   CellTable table;
@@ -140,8 +160,9 @@ CellTable MakeTable(std::span<const Group> groups, std::size_t column_count,
       }
       table.GetCell(column, row) = cell;
     }
+    const fmt::format_int digits(groups[row].count);
     table.GetCell(column_count, row) = {CellType::kNumber,
-                                        table.StoreText(fmt::to_string(groups[row].count))};
+                                        table.StoreText({digits.data(), digits.size()})};
   }
   return table;
 }
@@ -152,14 +173,6 @@ inline void GroupCounter::Counts::AddGroup(absl::string_view encoded_cells, std:
   const auto [entry, is_new] = by_encoded_cells.try_emplace(encoded_cells, 0);
   entry->second += count;
   if (is_new) cell_bytes += encoded_cells.size();
-}
-
-Status GroupCounter::Counts::CheckLimits() const {
-  if (by_encoded_cells.size() <= kMaxGroups && cell_bytes <= kMaxGroupBytes) return Status::Ok();
-  return MakeStatus(StatusCode::kInvalidArgument,
-                    "the result has over {} groups or {}; narrow the range, group by fewer columns "
-                    "or use a longer interval",
-                    kMaxGroups, FormatSize(kMaxGroupBytes));
 }
 
 GroupCounter::GroupCounter(const TableQuery& query, ParallelFor parallel_for)
@@ -175,58 +188,86 @@ GroupCounter::GroupCounter(const TableQuery& query, ParallelFor parallel_for)
   names_.emplace_back("count");
 }
 
-Status GroupCounter::AddCountedRecords(std::span<const Record> records,
-                                       std::span<const std::uint64_t> weights) {
-  RP_CHECK(weights.empty() || weights.size() == records.size());
-  const std::vector<RecordChunk> chunks = splitter_.CutChunks(records);
-  splitter_.SplitChunks(chunks, [&](std::size_t index, std::size_t worker_index,
-                                    const CellTable& table) {
-    const std::size_t offset = chunks[index].records.data() - records.data();
-    CountRows(table, weights.empty() ? weights : weights.subspan(offset), counts_[worker_index]);
-  });
-  for (const Counts& counts : counts_) RP_RETURN_IF_ERROR(counts.CheckLimits());
+inline std::size_t GroupCounter::EncodeRow(const CellTable& table, std::size_t row, Counts& counts,
+                                           std::string& buffer, std::size_t offset) const {
+  for (std::size_t column = 0; column < table.column_count(); ++column) {
+    Cell cell = table.GetCell(column, row);
+    Timestamp time = table.GetTime(row);
+    if (cell.type() == CellType::kTime) {
+      if (counts.intervals) time = counts.intervals->FindIntervalStart(time);
+      cell = {CellType::kTime, {reinterpret_cast<const char*>(&time), sizeof(time)}};
+    } else if (cell.IsNull() || column == interval_column_) {
+      cell = {};
+    }
+    const std::size_t end = offset + sizeof(CellHeader) + cell.text().size();
+    if (end > buffer.size()) buffer.resize(std::max(end, 2 * buffer.size()));
+    EncodeCell(cell.type(), cell.text(), &buffer[std::exchange(offset, end)]);
+  }
+  return offset;
+}
+
+Status GroupCounter::AddBatch(const ScanResult& batch) {
+  splitter_.SplitChunks(
+      splitter_.CutChunks(batch.records),
+      [&](std::size_t /*chunk_index*/, std::size_t worker_index, const CellTable& table) {
+        Counts& counts = counts_[worker_index];
+        std::string buffer;
+        for (std::size_t row = 0; row < table.row_count(); ++row) {
+          const std::size_t size_bytes = EncodeRow(table, row, counts, buffer, 0);
+          counts.AddGroup({buffer.data(), size_bytes}, 1);
+        }
+      });
+  for (const Counts& counts : counts_)
+    RP_RETURN_IF_ERROR(CheckLimits(counts.by_encoded_cells.size(), counts.cell_bytes));
   return Status::Ok();
 }
 
-void GroupCounter::CountRows(const CellTable& table, std::span<const std::uint64_t> weights,
-                             Counts& counts) const {
-  std::string buffer;
-  for (std::size_t row = 0; row < table.row_count(); ++row) {
-    std::size_t size = 0;
-    for (std::size_t column = 0; column < table.column_count(); ++column) {
-      Cell cell = table.GetCell(column, row);
-      Timestamp time = table.GetTime(row);
-      if (cell.type() == CellType::kTime) {
-        if (counts.intervals) time = counts.intervals->FindIntervalStart(time);
-        cell = {CellType::kTime, {reinterpret_cast<const char*>(&time), sizeof(time)}};
-      } else if (cell.IsNull() || column == interval_column_) {
-        cell = {};
-      }
-      const std::size_t new_size = size + sizeof(CellHeader) + cell.text().size();
-      if (new_size > buffer.size()) buffer.resize(new_size);
-      EncodeCell(cell.type(), cell.text(), &buffer[std::exchange(size, new_size)]);
+void GroupCounter::AddCountedRecords(std::span<const Record> records,
+                                     std::span<const std::uint64_t> weights) {
+  RP_CHECK(weights.size() == records.size());
+  const std::vector<RecordChunk> chunks = splitter_.CutChunks(records);
+  const std::size_t first_chunk_index = counted_chunks_.size();
+  counted_chunks_.resize(first_chunk_index + chunks.size());
+  splitter_.SplitChunks(chunks, [&](std::size_t chunk_index, std::size_t worker_index,
+                                    const CellTable& table) {
+    const auto chunk_weights = weights.subspan(chunks[chunk_index].records.data() - records.data());
+    std::string buffer;
+    std::size_t offset = 0;
+    for (std::size_t row = 0; row < table.row_count(); ++row) {
+      const std::uint64_t weight = chunk_weights[row];
+      const std::size_t end =
+          EncodeRow(table, row, counts_[worker_index], buffer, offset + sizeof(weight));
+      std::memcpy(&buffer[std::exchange(offset, end)], &weight, sizeof(weight));
     }
-    counts.AddGroup({buffer.data(), size}, weights.empty() ? 1 : weights[row]);
-  }
+    buffer.resize(offset);
+    counted_chunks_[first_chunk_index + chunk_index] = std::move(buffer);
+  });
 }
 
 Result<std::vector<CellTable>> GroupCounter::Finish() {
+  std::vector<Group> groups;
   if (value_counter_ != nullptr) {
     const Result<ValueCounter::Totals> totals = value_counter_->TakeTotals();
-    Status status = totals ? AddCountedRecords(totals->records, totals->counts) : totals.error();
-    if (!status.ok()) return MakeError(std::move(status));
+    if (!totals) return MakeError(totals.error());
+    AddCountedRecords(totals->records, totals->counts);
+    groups.reserve(totals->records.size());
   }
   Counts& total = counts_.front();
   for (Counts& counts : std::span(counts_).subspan(1)) {
     for (const auto& [cells, count] : std::exchange(counts, {}).by_encoded_cells)
       total.AddGroup(cells, count);
   }
-  if (Status status = total.CheckLimits(); !status.ok()) return MakeError(std::move(status));
-  std::vector<Group> groups;
-  groups.reserve(total.by_encoded_cells.size());
-  for (const auto& [cells, count] : total.by_encoded_cells) groups.push_back({cells, count});
+  if (Status status = CheckLimits(total.by_encoded_cells.size(), total.cell_bytes); !status.ok())
+    return MakeError(std::move(status));
   const std::size_t column_count = names_.size() - 1;
+  groups.reserve(groups.capacity() + total.by_encoded_cells.size());
+  for (const auto& [cells, count] : total.by_encoded_cells) groups.push_back({cells, count});
+  for (const std::string& chunk : counted_chunks_) AppendCountedGroups(chunk, column_count, groups);
   SortAndMergeGroups(groups, column_count);
+  std::size_t cell_bytes = 0;
+  for (const Group& group : groups) cell_bytes += group.encoded_cells.size();
+  if (Status status = CheckLimits(groups.size(), cell_bytes); !status.ok())
+    return MakeError(std::move(status));
   std::vector<CellTable> tables;
   for (std::size_t start = 0, end = 0; start < groups.size(); start = end) {
     for (std::size_t size = 0;

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <span>
 #include <string>
@@ -24,11 +25,13 @@ class GroupCounter {
   // Requires query.has_groups().
   GroupCounter(const TableQuery& query, ParallelFor parallel_for);
 
-  // These return kInvalidArgument beyond the limits above.
-  Status AddBatch(const ScanResult& batch) { return AddCountedRecords(batch.records, {}); }
-  // Each record counts as often as its element of `weights` says, or once if that is empty.
-  Status AddCountedRecords(std::span<const Record> records, std::span<const std::uint64_t> weights);
-  // Returns the groups in ascending order, with null cells last. They point into the counter.
+  // Returns kInvalidArgument beyond the limits above.
+  Status AddBatch(const ScanResult& batch);
+  // Each record counts as often as its element of `weights` says. For records that are mostly
+  // distinct: it stores each one, and leaves the merging and the limits to Finish.
+  void AddCountedRecords(std::span<const Record> records, std::span<const std::uint64_t> weights);
+  // Returns the groups in ascending order, with null cells last, or the error of AddBatch. They
+  // point into the counter.
   Result<std::vector<CellTable>> Finish();
 
   // A scan may pass records to this instead of AddBatch. Null if the groups depend on the keys.
@@ -42,21 +45,23 @@ class GroupCounter {
   // The groups that one thread has counted.
   struct alignas(64) Counts {
     void AddGroup(absl::string_view encoded_cells, std::uint64_t count);
-    Status CheckLimits() const;
 
     absl::flat_hash_map<std::string, std::uint64_t> by_encoded_cells;
     std::size_t cell_bytes = 0;
     std::optional<IntervalGrid> intervals;
   };
 
-  void CountRows(const CellTable& table, std::span<const std::uint64_t> weights,
-                 Counts& counts) const;
+  // Writes the cells of `row` to `buffer` at `offset`, growing it if necessary. Returns their end.
+  std::size_t EncodeRow(const CellTable& table, std::size_t row, Counts& counts,
+                        std::string& buffer, std::size_t offset) const;
 
   TableSplitter splitter_;
   std::shared_ptr<ValueCounter> value_counter_;
   std::vector<std::string> names_;
   std::optional<std::size_t> interval_column_;
   std::array<Counts, kMaxParallelWorkers> counts_;
+  // For each chunk of counted records, the weight and then the encoded cells of each row.
+  std::deque<std::string> counted_chunks_;
 };
 
 }  // namespace rpstore::query

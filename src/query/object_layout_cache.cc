@@ -3,15 +3,15 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
-
-#include "format/byte_coding.h"
+#include <cstring>
+#include <utility>
 
 namespace rpstore::query {
 namespace {
 
 using Bytes = std::uint8_t __attribute__((vector_size(16)));
-using Words = std::uint64_t __attribute__((vector_size(16)));
 
 constexpr std::size_t kMaxValueBytes = 1024;
 constexpr int kHashBits = 9;
@@ -20,42 +20,87 @@ constexpr int kSkippedLookups = 16384;
 // Only the bytes of a string have this minimum and a range.
 constexpr std::uint8_t kMinTextByte = ' ';
 
-Bytes LoadBytes(const void* source, std::size_t offset) {
-  return format::LoadInteger<Bytes>(static_cast<const char*>(source) + offset);
-}
+// The vector functions below take no vector by value and return none, so that they can be inlined
+// into a caller with another instruction set. Each requires a value of at least one Vector.
 
-// Passes offsets to `visit` whose vectors cover `size` bytes, which must be at least one vector.
-template <typename Visitor>
+// Passes offsets to `visit` whose vectors cover `size` bytes.
+template <typename Vector, typename Visitor>
 [[gnu::always_inline]] inline void VisitOffsets(std::size_t size, Visitor visit) {
-  const std::size_t last_offset = size - sizeof(Bytes);
-  for (std::size_t offset = 0; offset < last_offset; offset += sizeof(Bytes)) visit(offset);
+  const std::size_t last_offset = size - sizeof(Vector);
+  for (std::size_t offset = 0; offset < last_offset; offset += sizeof(Vector)) visit(offset);
   visit(last_offset);
 }
 
-// Hashes the size, and the positions of quotes and of bytes above ASCII.
-std::size_t HashLayout(std::string_view value) {
-  Bytes sums{};
-  VisitOffsets(value.size(), [&](std::size_t offset) {
-    const Bytes bytes = LoadBytes(value.data(), offset);
-    sums += sums + sums + std::bit_cast<Bytes>((bytes == '"') | (bytes >= 0x80));
-  });
-  constexpr std::uint64_t kMultiplier = 0x9e37'79b9'7f4a'7c15;
-  const auto words = std::bit_cast<Words>(sums);
-  return (std::rotl((words[0] + value.size()) * kMultiplier, 32) + words[1]) * kMultiplier >>
-         (64 - kHashBits);
+template <typename Vector>
+[[gnu::always_inline]] inline auto SplitIntoWords(const Vector& vector) {
+  std::array<std::uint64_t, sizeof(Vector) / sizeof(std::uint64_t)> words;
+  std::memcpy(words.data(), &vector, sizeof(vector));
+  return words;
 }
 
-bool IsInRanges(std::string_view value, const std::uint8_t* mins, const std::uint8_t* ranges) {
-  Bytes mismatches{};
-  VisitOffsets(value.size(), [&](std::size_t offset) {
-    const Bytes bytes = LoadBytes(value.data(), offset);
-    const Bytes min = LoadBytes(mins, offset);
-    mismatches |=
-        std::bit_cast<Bytes>((bytes - min > LoadBytes(ranges, offset)) |
-                             (((bytes == '"') | (bytes == '\\')) & (min == kMinTextByte)));
+// Hashes the size, and the positions of quotes and of bytes above ASCII.
+template <typename Vector>
+[[gnu::always_inline]] inline std::size_t HashLayout(std::string_view value) {
+  Vector sums{};
+  VisitOffsets<Vector>(value.size(), [&](std::size_t offset) {
+    Vector bytes;
+    std::memcpy(&bytes, value.data() + offset, sizeof(bytes));
+    sums += sums + sums + reinterpret_cast<Vector>((bytes == '"') | (bytes >= 0x80));
   });
-  const auto words = std::bit_cast<Words>(mismatches);
-  return (words[0] | words[1]) == 0;
+  constexpr std::uint64_t kMultiplier = 0x9e37'79b9'7f4a'7c15;
+  std::uint64_t hash = value.size();
+#pragma GCC unroll 4
+  for (const std::uint64_t word : SplitIntoWords(sums))
+    hash = (std::rotl(hash, 32) + word) * kMultiplier;
+  return hash >> (64 - kHashBits);
+}
+
+template <typename Vector>
+[[gnu::always_inline]] inline bool IsInRanges(std::string_view value, const std::uint8_t* mins,
+                                              const std::uint8_t* ranges) {
+  Vector mismatches{};
+  VisitOffsets<Vector>(value.size(), [&](std::size_t offset) {
+    Vector bytes;
+    Vector min;
+    Vector range;
+    std::memcpy(&bytes, value.data() + offset, sizeof(bytes));
+    std::memcpy(&min, mins + offset, sizeof(min));
+    std::memcpy(&range, ranges + offset, sizeof(range));
+    mismatches |= reinterpret_cast<Vector>(
+        (bytes - min > range) | (((bytes == '"') | (bytes == '\\')) & (min == kMinTextByte)));
+  });
+  std::uint64_t bits = 0;
+#pragma GCC unroll 4
+  for (const std::uint64_t word : SplitIntoWords(mismatches)) bits |= word;
+  return bits == 0;
+}
+
+// Returns the entry of `layouts` for `value`, and whether it describes `value`.
+template <typename Vector, typename Layout>
+[[gnu::always_inline]] inline std::pair<Layout*, bool> MatchLayoutWith(std::string_view value,
+                                                                       Layout* layouts) {
+  Layout& layout = layouts[HashLayout<Vector>(value)];
+  return {&layout, layout.mins.size() == value.size() &&
+                       IsInRanges<Vector>(value, layout.mins.data(), layout.ranges.data())};
+}
+
+#ifdef __x86_64__
+using WideBytes = std::uint8_t __attribute__((vector_size(32)));
+
+template <typename Layout>
+[[gnu::target("avx2"), gnu::flatten]] std::pair<Layout*, bool> MatchLayoutWithAvx2(
+    std::string_view value, Layout* layouts) {
+  return MatchLayoutWith<WideBytes>(value, layouts);
+}
+#endif
+
+template <typename Layout>
+std::pair<Layout*, bool> MatchLayout(std::string_view value, Layout* layouts) {
+#ifdef __x86_64__
+  if (value.size() >= sizeof(WideBytes) && __builtin_cpu_supports("avx2"))
+    return MatchLayoutWithAvx2(value, layouts);
+#endif
+  return MatchLayoutWith<Bytes>(value, layouts);
 }
 
 // Widens the ranges of the JSON value `source`, which has no escapes.
@@ -90,16 +135,15 @@ std::span<const ObjectLayoutCache::Member> ObjectLayoutCache::FindMembers(std::s
   }
   if (value.size() < sizeof(Bytes) || value.size() > kMaxValueBytes) return {};
   if (layouts_.empty()) layouts_.resize(std::size_t{1} << kHashBits);
-  Layout& layout = layouts_[HashLayout(value)];
-  if (layout.mins.size() == value.size() &&
-      IsInRanges(value, layout.mins.data(), layout.ranges.data())) {
+  const auto [layout, is_hit] = MatchLayout(value, layouts_.data());
+  if (is_hit) {
     credit_ = std::min(credit_ + 1, kMaxCredit);
-    return layout.members;
+    return layout->members;
   }
   // A miss costs about twice what a hit saves. Filling an empty entry is likelier to pay off.
-  credit_ -= layout.mins.empty() ? 1 : 2;
+  credit_ -= layout->mins.empty() ? 1 : 2;
   if (credit_ < 0) credit_ = -kSkippedLookups;
-  missed_layout_ = &layout;
+  missed_layout_ = layout;
   return {};
 }
 

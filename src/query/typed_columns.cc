@@ -122,10 +122,18 @@ void WriteBitmap(std::span<const Cell> cells, char* output, Predicate is_set) {
   }
 }
 
-template <typename Number>
-void WriteNumbers(std::span<const Cell> cells, Number* output) {
+// `text` is an integer that int64 holds, so the checks of std::from_chars would be redundant.
+std::int64_t ParseValidInteger(std::string_view text) {
+  const bool is_negative = text.front() == '-';
+  std::uint64_t magnitude = 0;
+  for (const char digit : text.substr(is_negative ? 1 : 0))
+    magnitude = 10 * magnitude + (digit - '0');
+  return static_cast<std::int64_t>(is_negative ? -magnitude : magnitude);
+}
+
+void WriteFloats(std::span<const Cell> cells, double* output) {
   for (const Cell& cell : cells) {
-    Number number = 0;
+    double number = 0;
     const std::string_view text = cell.text();
     if (!cell.IsNull()) std::from_chars(text.data(), text.data() + text.size(), number);
     *output++ = number;
@@ -158,9 +166,10 @@ Column WriteColumn(const CellTable& table, std::size_t index, const ColumnSummar
   if (layout == ColumnType::kBoolean) {
     WriteBitmap(cells, data, [](const Cell& cell) { return cell.text() == "true"; });
   } else if (layout == ColumnType::kInt64) {
-    WriteNumbers(cells, integers);
+    for (std::size_t row = 0; row < cells.size(); ++row)
+      integers[row] = cells[row].IsNull() ? 0 : ParseValidInteger(cells[row].text());
   } else if (layout == ColumnType::kFloat64) {
-    WriteNumbers(cells, reinterpret_cast<double*>(data));
+    WriteFloats(cells, reinterpret_cast<double*>(data));
   } else if (layout == ColumnType::kTimestamp) {
     for (std::size_t row = 0; row < cells.size(); ++row)
       integers[row] = cells[row].IsNull() ? 0 : table.GetTime(row).time_since_epoch().count();

@@ -3,12 +3,14 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cstring>
 #include <map>
 #include <tuple>
 
 #include "base/error.h"
 #include "query/block_reader.h"
 #include "query/block_sequence.h"
+#include "query/cell_table.h"
 
 namespace rpstore::query {
 namespace {
@@ -33,7 +35,11 @@ Result<std::vector<VerifiedRun>> VerifyRuns(const std::vector<BlockRun>& runs,
                                             const KeyRange& range) {
   std::vector<VerifiedRun> verified;
   verified.reserve(runs.size());
-  for (const BlockRun& run : runs) verified.push_back({run.clip.Intersect(range)});
+  for (const BlockRun& run : runs) {
+    verified.push_back({run.clip.Intersect(range)});
+    verified.back().blocks.reserve(run.blocks.size());
+    verified.back().keys.reserve(run.blocks.size());
+  }
   BlockSequence blocks(runs, range, /*reverse=*/false);
   for (; !blocks.empty(); blocks.PopFront()) {
     verified[blocks.front().run_index].blocks.push_back(blocks.front().header);
@@ -99,21 +105,22 @@ class ValueCounter::Tally {
   }
 
   void AppendTotals(Totals& totals) const {
-    const auto append = [&totals](std::string value, std::uint64_t count) {
-      totals.records.push_back({{}, totals.values.emplace_back(std::move(value))});
+    const auto append = [&totals](std::string_view value, std::uint64_t count) {
+      totals.records.push_back({{}, value});
       totals.counts.push_back(count);
     };
-    for (const auto& [text, count] : text_counts_) append(text, count);
+    for (const auto& [text, count] : text_counts_) append(totals.values.emplace_back(text), count);
     for (const auto& [pattern, counts] : number_counts_) {
       const auto& [prefix, min_digits, suffix] = pattern;
       const FieldView field{.min_bytes = min_digits};
+      const std::size_t value_count = counts.size() - std::ranges::count(counts, 0);
+      const std::size_t max_value_bytes = prefix.size() + format::kMaxNumberDigits + suffix.size();
+      char* cursor = totals.values.emplace_back(value_count * max_value_bytes, '\0').data();
       for (std::size_t number = 0; number < counts.size(); ++number) {
         if (counts[number] == 0) continue;
-        std::string value(prefix.size() + format::kMaxNumberDigits + suffix.size(), '\0');
-        char* const digits = std::ranges::copy(prefix, value.data()).out;
-        value.resize(std::ranges::copy(suffix, WriteNumberCell(field, number, digits)).out -
-                     value.data());
-        append(std::move(value), counts[number]);
+        char* const start = cursor;
+        cursor = CopyText(suffix, WriteNumberCell(field, number, CopyText(prefix, start)));
+        append({start, cursor}, counts[number]);
       }
     }
   }
@@ -129,7 +136,7 @@ class ValueCounter::Tally {
     return begin;
   }
 
-  // Sets `is_excluded_` for the rows of the block.
+  // Sets `is_excluded_` and `has_excluded_rows_` for the rows of the block.
   void ExcludeRows(const KeyRange& clip, const KeyFilter& selects_key) {
     const BlockHeader& block = reader_.header();
     const std::size_t row_count = block.entry_count;
@@ -145,6 +152,7 @@ class ValueCounter::Tally {
     for (std::size_t row = begin; selects_key && row < end; ++row) {
       if (!selects_key(reader_.ReadKey(row))) is_excluded_[row] = 1;
     }
+    has_excluded_rows_ = std::memchr(is_excluded_.data(), 1, row_count) != nullptr;
   }
 
   std::size_t CountBlock() {
@@ -158,16 +166,22 @@ class ValueCounter::Tally {
       return record_count;
     }
     for (FieldList& shape : reader_.view().value_shapes()) {
-      indexes_.resize(std::max(indexes_.size(), shape.rows.size()));
-      std::size_t count = 0;
-      for (std::size_t index = 0; index < shape.rows.size(); ++index) {
-        indexes_[count] = index;
-        count += 1 - is_excluded_[shape.rows[index]];
-      }
-      if (count > 0) CountRows(shape, std::span(indexes_).first(count));
-      record_count += count;
+      const std::span<const RowIndex> indexes = ListIncludedIndexes(shape);
+      if (!indexes.empty()) CountRows(shape, indexes);
+      record_count += indexes.size();
     }
     return record_count;
+  }
+
+  std::span<const RowIndex> ListIncludedIndexes(const FieldList& shape) {
+    if (!has_excluded_rows_) return reader_.view().keys().rows.first(shape.rows.size());
+    indexes_.resize(std::max(indexes_.size(), shape.rows.size()));
+    std::size_t count = 0;
+    for (std::size_t index = 0; index < shape.rows.size(); ++index) {
+      indexes_[count] = index;
+      count += 1 - is_excluded_[shape.rows[index]];
+    }
+    return std::span(indexes_).first(count);
   }
 
   void CountRows(FieldList& shape, std::span<const RowIndex> indexes) {
@@ -188,8 +202,8 @@ class ValueCounter::Tally {
   void CountNumbers(FieldList& shape, std::span<const RowIndex> indexes) {
     FieldView& field = shape.fields.front();
     const std::string_view suffix = shape.fields.back().prefix;
-    std::vector<std::uint64_t>& counts =
-        number_counts_[NumberPattern(field.prefix, field.min_bytes, suffix)];
+    pattern_ = std::tie(field.prefix, field.min_bytes, suffix);
+    std::vector<std::uint64_t>& counts = number_counts_[pattern_];
     if (counts.empty()) size_bytes_ += kBytesPerText + field.prefix.size() + suffix.size();
     if (counts.size() <= field.values.max) {
       size_bytes_ += (field.values.max + 1 - counts.size()) * sizeof(std::uint64_t);
@@ -222,8 +236,10 @@ class ValueCounter::Tally {
   BlockReader reader_;
   std::vector<std::string_view> newer_keys_;
   std::vector<std::uint8_t> is_excluded_;
+  bool has_excluded_rows_ = false;
   absl::flat_hash_map<std::string, std::uint64_t> text_counts_;
   std::map<NumberPattern, std::vector<std::uint64_t>> number_counts_;  // Indexed by the number.
+  NumberPattern pattern_;  // Reused, so that a lookup allocates nothing.
   std::size_t size_bytes_ = 0;
   std::vector<RowIndex> indexes_;
   std::vector<std::uint32_t> entry_counts_;

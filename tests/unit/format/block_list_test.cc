@@ -91,6 +91,7 @@ TEST(KeyTimeReaderTest, AgreesWithDecodeKeyOnDamagedKeysOfOneHour) {
   std::mt19937_64 random(1);
   std::vector<std::string> keys(20'000);
   KeyTimeReader reader;
+  KeyTimeReader parts_reader;
   for (std::string& key : keys) {
     const Timestamp time(std::chrono::microseconds(random() % 3'700'000'000));
     key = EncodeKey(random() % 20 == 0 ? "R12" : "R1", time, "id").value();
@@ -98,6 +99,11 @@ TEST(KeyTimeReaderTest, AgreesWithDecodeKeyOnDamagedKeysOfOneHour) {
     if (random() % 8 == 0) key.resize(random() % key.size());
     const std::optional<DecodedKey> decoded = DecodeKey(key);
     ASSERT_EQ(reader.ReadTime(key), decoded ? decoded->time : Timestamp::max()) << key;
+    const std::optional<DecodedKey> parts = parts_reader.ReadKey(key);
+    ASSERT_EQ(parts.has_value(), decoded.has_value()) << key;
+    if (!parts || !decoded) continue;
+    ASSERT_EQ(std::tie(parts->route, parts->time, parts->id),
+              std::tie(decoded->route, decoded->time, decoded->id));
   }
 }
 

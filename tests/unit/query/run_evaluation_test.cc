@@ -7,6 +7,7 @@
 
 #include "format/block_builder.h"
 #include "query/block_evaluator.h"
+#include "query/group_counter.h"
 #include "query/value_counter.h"
 #include "support/query_comparison.h"
 #include "unit/query/random_records.h"
@@ -126,6 +127,53 @@ TEST(RunEvaluationTest, CountingOnColumnsAgreesWithDecoding) {
     counted_record_count += counter.record_count();
   }
   EXPECT_GT(counted_record_count, 10'000);
+}
+
+std::vector<std::string> FormatGroupCells(GroupCounter& counter) {
+  const std::vector<CellTable> tables = counter.Finish().value();
+  std::vector<std::string> cells;
+  for (const CellTable& table : tables) {
+    for (std::size_t row = 0; row < table.row_count(); ++row) {
+      for (std::size_t column = 0; column < table.column_count(); ++column) {
+        const Cell& cell = table.GetCell(column, row);
+        cells.push_back(fmt::format("{}:{}", static_cast<int>(cell.type()), cell.text()));
+      }
+    }
+  }
+  return cells;
+}
+
+ScanResult MakeBatch(const RecordList& records) {
+  ScanResult batch;
+  for (const auto& [key, value] : records) batch.records.push_back({key, value});
+  return batch;
+}
+
+// A scan counts some pieces on their columns and delivers the others as records.
+TEST(RunEvaluationTest, GroupsOfColumnsAndRecordsAgreeWithGroupsOfWholeRecords) {
+  std::size_t cell_count = 0;
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    RandomRecords random(seed);
+    std::vector<std::string> members = {"a", "b"};
+    members.resize(1 + seed % 2);
+    const TableQuery table = TableQuery::Create({}, members, {}, {}).value();
+    const std::vector<BlockRun> runs = DrawRuns(random);
+    GroupCounter expected_counter(table, RunJobsInOrder);
+    ASSERT_TRUE(
+        expected_counter.AddBatch(MakeBatch(CopyRecords(DecodeRuns(runs, KeyRange::All())))).ok());
+
+    const auto query = RecordQuery::Create({}, members).value();
+    const std::vector<BlockRun> projected = EvaluateRuns(runs, KeyRange::All(), *query, {})->runs;
+    const std::string cut_key = random.MakeKey(random.DrawBelow(kKeyCount));
+    GroupCounter counter(table, RunJobsInOrder);
+    ASSERT_TRUE(counter.value_counter()->CountRuns(projected, {"", cut_key}, nullptr).ok());
+    const RecordList records = CopyRecords(DecodeRuns(projected, {cut_key, GetEndKey()}));
+    ASSERT_TRUE(counter.AddBatch(MakeBatch(records)).ok());
+    const std::vector<std::string> expected = FormatGroupCells(expected_counter);
+    ASSERT_EQ(FormatGroupCells(counter), expected) << "seed " << seed;
+    cell_count += expected.size();
+  }
+  EXPECT_GT(cell_count, 10'000);
 }
 
 TEST(RunEvaluationTest, ReaderAgreesWithAnotherJsonParser) {

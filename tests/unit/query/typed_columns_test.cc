@@ -93,6 +93,7 @@ TEST(TypedColumnsTest, ColumnHasTheFirstTypeThatLosesNothing) {
   const std::vector<std::tuple<Names, ColumnType, Names>> cases = {
       {{"true", "null", "false"}, ColumnType::kBoolean, {"true", "-", "false"}},
       {{"", "-7", "9223372036854775807"}, ColumnType::kInt64, {"-", "-7", "9223372036854775807"}},
+      {{"0", "-9223372036854775808"}, ColumnType::kInt64, {"0", "-9223372036854775808"}},
       {{"1", "1.50", "1e3", "-0"}, ColumnType::kFloat64, {"1", "1.5", "1000", "-0"}},
       {{"0.30000000000000004"}, ColumnType::kFloat64, {"0.30000000000000004"}},
       {{"0.12345678901234567890"}, ColumnType::kString, {"0.12345678901234567890"}},
@@ -109,6 +110,18 @@ TEST(TypedColumnsTest, ColumnHasTheFirstTypeThatLosesNothing) {
       EXPECT_EQ(FormatRows(result), rows);
     }
   }
+}
+
+TEST(TypedColumnsTest, RandomIntegersKeepTheirValues) {
+  std::mt19937_64 random(1);
+  Names integers(5000);
+  for (std::string& text : integers) {
+    const auto bits = static_cast<std::int64_t>(random());
+    text = fmt::to_string(bits >> random() % 64);
+  }
+  const QueryResult result = BuildTable(MakeMemberRecords(integers), {"x"}, integers.size());
+  EXPECT_THAT(result.schema, ElementsAre(ColumnSchema{"x", ColumnType::kInt64}));
+  EXPECT_EQ(FormatRows(result), integers);
 }
 
 TEST(TypedColumnsTest, BytesThatAreNotUtf8MakeTheColumnBinary) {
@@ -251,9 +264,21 @@ TEST(GroupCounterTest, RecordCountsAsOftenAsItsWeight) {
   records.back().value = R"({"x":2})";
   weights.back() = 7;
   GroupCounter counter(TableQuery::Create({}, {"x"}, {}, {}).value(), RunJobsOnThreads);
-  ASSERT_TRUE(counter.AddCountedRecords(records, weights).ok());
+  counter.AddCountedRecords(records, weights);
   EXPECT_THAT(FormatRows(ConvertGroupsToTypedColumns(counter.names(), counter.Finish().value())),
               ElementsAre("1 9998", "2 7"));
+}
+
+TEST(GroupCounterTest, TooManyCountedRecordsAreRefused) {
+  for (const std::size_t group_count : {kMaxGroups, kMaxGroups + 1}) {
+    Names keys(group_count);
+    std::vector<Record> records = {{"0", ""}};  // A repeated group counts once.
+    for (std::size_t index = 0; index < group_count; ++index)
+      records.push_back({keys[index] = std::to_string(index), ""});
+    GroupCounter counter(TableQuery::Create({}, {"key"}, {}, {}).value(), RunJobsInOrder);
+    counter.AddCountedRecords(records, std::vector<std::uint64_t>(records.size(), 1));
+    EXPECT_EQ(counter.Finish().has_value(), group_count == kMaxGroups);
+  }
 }
 
 TEST(GroupCounterTest, TooManyGroupsAreRefused) {
@@ -268,10 +293,18 @@ TEST(GroupCounterTest, TooManyGroupsAreRefused) {
   EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
 }
 
+// The parameter is the cached value. Values below 32 bytes are compared with narrower vectors.
+class ObjectLayoutCacheTest : public testing::TestWithParam<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    VectorWidths, ObjectLayoutCacheTest,
+    testing::Values(
+        R"({"a": "Tromsø 1", "b":-10.05e+03,"c":[0,17,{"d 1":"x"}],"e":true,"f":"","g":7})",
+        R"({"a":"ø abcdefghijk","b":-1.5})", R"({"a":"ø abcdefghijkl","b":-1.5})"));
+
 // Each value differs from the cached one in one byte.
-TEST(ObjectLayoutCacheTest, HitHasTheMembersThatTheReaderFinds) {
-  const std::string original =
-      R"({"a": "Tromsø 1", "b":-10.05e+03,"c":[0,17,{"d 1":"x"}],"e":true,"f":"","g":7})";
+TEST_P(ObjectLayoutCacheTest, HitHasTheMembersThatTheReaderFinds) {
+  const std::string& original = GetParam();
   JsonMemberReader reader;
   int hit_count = 0;
   for (std::size_t position = 0; position < original.size() * 256; ++position) {
