@@ -80,6 +80,38 @@ A filter disturbs less than a plain scan. The host's noise leaves open whether i
 | Reading a stripe on the worker too | The p90 of other scans rose from 1.5 to 3.0 ms beside a filter; now it stays within the noise in two rounds of three. The filter is no slower |
 | One worker per core, and a cost for compressed text | With free text, 4.5 hedges per scan and 18 ms against the client's 12.5 became 0.4 hedges and 11.9 against 15.7 |
 
+## A second profile, and the floor
+
+On an AMD EPYC virtual machine with a load average of 20 to 60 on its 32 CPUs, the equality took 1.1 to 1.4 ms over 50,000 records and 8.5 to 10.5 ms over a million, and the counts 18 to 23 ms, before any change below.
+In its worse minutes, they took twice as long. Two clusters with the same records also differ in their tables (46 to 63 requests), which hid every small gain.
+Clients were therefore compared on one cluster, in turns of a few queries, and microbenchmarks by running both programs at once on one core.
+
+All three replicas work in parallel: the equality over a million takes 26 to 28 ms of node CPU time, a third of which is nearly the latency. The counts already use the packed columns.
+
+| Part of the nodes' CPU time | Share | Alone, for 50 MB |
+|---|---|---|
+| `preadv2` from the page cache | 22% | 4.5 ms |
+| Checksums | 11% | 1.4 ms |
+| Evaluation. Locating the fields of each block is two fifths of it | 28% | About 6 ms |
+| The event loop: messages, barriers and plans | 27% | |
+| The worker's allocations and context switches | 12% | |
+
+The copy and the checksum put the floor of this format at 2 ms on three nodes, and today's evaluation at 4.
+
+| Change | Alone, in three rounds |
+|---|---|
+| The distinct values of a count are sorted and merged without a hash table, and formatted into one buffer. A block without excluded rows lists no indexes | Counts over 50,000: p50 from 6.7, 7.2, 8.5 to 3.8, 3.7, 4.9 ms, and half the client's CPU time. Over a million, from 25, 32, 41 to 20, 29, 33 ms, on a busier host |
+| A block without matches is not listed unless it can hide one, and alphabets are checked by words | `rpstore_microbench --benchmark_filter=Evaluate/`: 88 to 82 instructions per record for the equality, and 9 to 11% of its CPU time. That is about 3% of a node's, below the cluster's noise |
+| The client passes over a group's waiting stripes once no replica accepts one | 4.9, 5.5, 4.7 to 4.6, 5.0, 4.8 ms of client CPU time for the equality over a million, and no change in latency |
+
+| Rejected | Result |
+|---|---|
+| Reading 32 to 256 KiB at a time, to evaluate in the L2 cache | The bare reads took 5.6 to 7.1 ms instead of 4.5, and the checksums were no faster |
+| One worker job for reading and evaluating | Reading on the event loop saves the same two context switches, and gained at most 2% |
+| Stripes of 2 or 3 MiB | 32 requests instead of 55 to 63, but the same node CPU time |
+| A natural merge sort of a read's blocks, and no key comparisons for interior ones | About 1% of the profile. The plan's cost is cache misses in the indexes |
+| A local copy of the reader in `LocateIntegers` | The same instruction count |
+
 ## What failed, and what is left
 
 - **The limit is memory, not evaluation.** A node spends 35 to 50 ns per record, of which the evaluation is a third. Copying from the page cache takes a fifth, the checksum a ninth, and the rest is each request's cold code and wake-ups.

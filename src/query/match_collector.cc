@@ -12,6 +12,11 @@ Status MatchCollector::AddBlock(const RunBlock& block, const KeyRange& range) {
   std::vector<Entry>& entries = matches_.entries;
   const std::size_t first_index = entries.size();
   RP_RETURN_IF_ERROR(evaluator_.SelectRecords(block.header, matches_));
+  if (entries.size() == first_index) {
+    // A block of the oldest run hides nothing.
+    if (block.run_index + 1 < runs_.size()) blocks_.push_back({block, first_index});
+    return Status::Ok();
+  }
   const std::span<const Entry> selected = ClipEntries(
       ClipEntries(std::span(entries).subspan(first_index), range), runs_[block.run_index].clip);
   estimated_encoded_bytes_ +=
@@ -25,8 +30,9 @@ Status MatchCollector::AddBlock(const RunBlock& block, const KeyRange& range) {
 }
 
 std::vector<MatchCollector::Candidate> MatchCollector::SortCandidates(const KeyRange& range) {
-  std::ranges::sort(blocks_, {},
-                    [](const AddedBlock& added) { return added.block.header.first_key; });
+  const auto get_first_key = [](const AddedBlock& added) { return added.block.header.first_key; };
+  if (!std::ranges::is_sorted(blocks_, {}, get_first_key))
+    std::ranges::sort(blocks_, {}, get_first_key);
   const auto is_before = [](const Candidate& left, const Candidate& right) {
     return left.entry.key < right.entry.key;
   };
@@ -64,6 +70,7 @@ Status MatchCollector::HideOlderVersions(const RunBlock& block,
 }
 
 Result<DecodedEntries> MatchCollector::TakeRecords(const KeyRange& range) {
+  if (matches_.entries.empty()) return std::move(matches_);
   std::vector<Candidate> candidates = SortCandidates(range);
   for (const AddedBlock& added : blocks_) {
     if (added.block.run_index + 1 == runs_.size()) continue;

@@ -1,11 +1,11 @@
 #include "query/shape_parser.h"
 
 #include <absl/container/inlined_vector.h>
-#include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <numeric>
 
+#include "base/utf8.h"
 #include "format/column/decimal.h"
 
 namespace rpstore::query {
@@ -22,9 +22,7 @@ bool StartsInsideCharacter(std::string_view text) {
   return !text.empty() && (static_cast<unsigned char>(text.front()) & 0xC0) == 0x80;
 }
 
-bool IsPlainAscii(std::string_view text) {
-  return std::ranges::all_of(text, absl::ascii_isascii) && IsPlainJsonText(text);
-}
+bool IsPlainAscii(std::string_view text) { return IsAscii(text) && IsPlainJsonText(text); }
 
 // Any such cells are valid after a decimal point. Leading zeros keep them from being a kNumber.
 bool HasOnlyDigits(const FieldView& field) {

@@ -63,6 +63,10 @@ void RequestPlanner::PlanSegment(const ScanSegment& segment) {
   coverage_.FitToOwner(segment, owned);
 
   const FetchHistory& history = segment.history;
+  // A large scan offers each of its waiting stripes again after every reply.
+  const bool is_fresh_stripe =
+      history.is_stripe && history.retry.failure_count == 0 && history.retry.failed_peers.empty();
+  if (is_fresh_stripe && busy_groups_.contains(owner.group)) return;
   // A refusal that named the new owner counts as one failure, but of no peer.
   const bool has_failed = !history.retry.failed_peers.empty() || history.retry.failure_count > 1;
   const Peer* leader = has_failed ? nullptr : replicas_.FindReadableLeader(owner.group);
@@ -74,7 +78,10 @@ void RequestPlanner::PlanSegment(const ScanSegment& segment) {
   } else {
     target = ChooseFirstReplica(segment, owner.group, leader);
   }
-  if (target == nullptr) return;
+  if (target == nullptr) {
+    if (is_fresh_stripe) busy_groups_.insert(owner.group);
+    return;
+  }
 
   const bool is_leader_read = target == leader && AllowsLeaderRead();
   PlannedRequest& request = AddToRequest(segment, owner, *target);
@@ -171,6 +178,7 @@ PlannedRequest& RequestPlanner::AddToRequest(const ScanSegment& segment, const O
 
 std::vector<PlannedRequest> RequestPlanner::TakeRequests() {
   joinable_indexes_.clear();
+  busy_groups_.clear();
   return std::exchange(requests_, {});
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 #include <vector>
@@ -104,6 +105,7 @@ class RequestPlanner {
   // Of the current round.
   std::vector<PlannedRequest> requests_;
   absl::flat_hash_map<NodeId, std::size_t> joinable_indexes_;  // Into `requests_`.
+  absl::flat_hash_set<GroupId> busy_groups_;  // No replica of these accepts another stripe.
 };
 
 }  // namespace rpstore::client
