@@ -21,6 +21,8 @@ struct CpuCosts {
   Duration per_received_byte{};
   // For work that finds the core idle. It makes an isolated packet cost more than one of a burst.
   Duration per_wake_up{};
+  // Charged to both ends when a received packet is not answered before TCP's delayed ACK.
+  Duration per_acknowledgment{};
 };
 
 // One core that receives packets in arrival order, as a network stack does. It is infinitely fast

@@ -40,6 +40,7 @@ struct SimulatedNetwork::Socket {
   bool is_forgotten = false;
   bool is_accepted = false;
   bool awaits_handshake = false;
+  bool is_acknowledgment_scheduled = false;
   Callback<Slice> on_frame;
   Callback<Status> on_close;
   std::vector<Slice> frames_before_connect;
@@ -362,6 +363,8 @@ void SimulatedNetwork::ReceiveFrame(const SocketPointer& socket, const Slice& fr
   if (socket->closed) return SendReset(socket);
   socket->unread_bytes += frame.size();
   SimulatedCpu& cpu = socket->process->machine().cpu();
+  if (cpu.costs().per_acknowledgment > Duration{} || socket->peer_machine->cpu().costs().per_acknowledgment > Duration{})
+    ScheduleAcknowledgment(socket);
   const Duration cost = cpu.ComputeFrameCost(frame.size(), starts_packet) +
                         cpu.costs().per_received_byte * static_cast<std::int64_t>(frame.size());
   cpu.EnqueueWork(cost, [socket, frame, arrival_time = socket->process->Now()] {
@@ -370,6 +373,19 @@ void SimulatedNetwork::ReceiveFrame(const SocketPointer& socket, const Slice& fr
       socket->unread_bytes -= frame.size();
       if (!socket->closed && socket->on_frame) socket->on_frame(frame);
     });
+  });
+}
+
+void SimulatedNetwork::ScheduleAcknowledgment(const SocketPointer& socket) {
+  constexpr Duration kDelay = std::chrono::milliseconds(40);
+  if (std::exchange(socket->is_acknowledgment_scheduled, true)) return;
+  events_.ScheduleAt(events_.Now() + kDelay, [socket, arrival_time = events_.Now()] {
+    socket->is_acknowledgment_scheduled = false;
+    if (socket->closed || socket->last_send_time >= arrival_time) return;
+    SimulatedMachine& machine = socket->process->machine();
+    machine.network_interface().CountPacket(socket->peer_machine->network_interface());
+    for (SimulatedCpu* cpu : {&machine.cpu(), &socket->peer_machine->cpu()})
+      cpu->EnqueueWork(cpu->costs().per_acknowledgment, [] {});
   });
 }
 

@@ -117,6 +117,8 @@ class SimulatedNetwork {
   TimePoint DrawArrivalTime(Socket& sender, TimePoint departure_time, std::size_t size_bytes);
   void Transmit(const Socket& sender, TimePoint arrival_time, Task on_arrival);
   void ReceiveFrame(const SocketPointer& socket, const Slice& frame, bool starts_packet);
+  // Charges for a pure ACK, unless `socket` sends a frame first.
+  void ScheduleAcknowledgment(const SocketPointer& socket);
   void CloseSocket(const SocketPointer& socket);
   void SendReset(const SocketPointer& socket);
   void ReportClose(const SocketPointer& socket, Status status);
