@@ -363,7 +363,8 @@ void SimulatedNetwork::ReceiveFrame(const SocketPointer& socket, const Slice& fr
   if (socket->closed) return SendReset(socket);
   socket->unread_bytes += frame.size();
   SimulatedCpu& cpu = socket->process->machine().cpu();
-  if (cpu.costs().per_acknowledgment > Duration{} || socket->peer_machine->cpu().costs().per_acknowledgment > Duration{})
+  if (cpu.costs().per_acknowledgment > Duration{} ||
+      socket->peer_machine->cpu().costs().per_acknowledgment > Duration{})
     ScheduleAcknowledgment(socket);
   const Duration cost = cpu.ComputeFrameCost(frame.size(), starts_packet) +
                         cpu.costs().per_received_byte * static_cast<std::int64_t>(frame.size());

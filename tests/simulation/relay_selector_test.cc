@@ -1,6 +1,7 @@
 // RelaySelector under synthetic traffic. The simulated cluster only supplies time and membership.
 #include "server/requests/relay_selector.h"
 
+#include <absl/algorithm/container.h>
 #include <gtest/gtest.h>
 
 #include "simulation/harness/sim_cluster.h"
@@ -16,6 +17,8 @@ constexpr GroupId kGroup{1};
 constexpr int kHotRequestsPerMillisecond = 10;
 constexpr Duration kLatency = milliseconds(10);
 constexpr std::size_t kMinRelayCount = 10;
+constexpr std::size_t kRequestBytes = 250;
+constexpr NodeId kSurplusRelay{1};
 
 class RelaySelectorTest : public testing::Test {
  protected:
@@ -49,6 +52,11 @@ class RelaySelectorTest : public testing::Test {
                             cluster_.world().Now(), latency, reply);
     if (reply.keeps_relay() && reply.relays().empty()) return;
     client.relay = reply.relays().empty() ? NodeId{} : NodeId{reply.relays(0).node()};
+  }
+
+  void RecordSingleRequests(std::uint64_t first_relay, std::uint64_t last_relay) {
+    for (std::uint64_t relay = first_relay; relay <= last_relay; ++relay)
+      selector_.RecordBatch(NodeId{relay}, /*busy_percent=*/100, kRequestBytes);
   }
 
   std::map<NodeId, std::size_t> CountClientsByRelay() const {
@@ -167,21 +175,18 @@ TEST_F(RelaySelectorTest, ClientsLeaveSurplusRelaysAlsoIfTheirDelegateIsDown) {
     cluster_.machine(index).CutPower();
   }
   RunTraffic(seconds(1));
-  constexpr NodeId kSurplusRelay{1};
   for (ClientState& client : clients_) client.relay = kSurplusRelay;
   for (int step = 0; step < 20; ++step) {
-    for (std::uint64_t relay = 1; relay <= 100; ++relay) {
-      selector_.RecordBatch(NodeId{relay}, /*busy_percent=*/100, /*request_count=*/1);
-    }
+    RecordSingleRequests(/*first_relay=*/1, /*last_relay=*/100);
     RunTraffic(milliseconds(100));
   }
   EXPECT_FALSE(CountClientsByRelay().contains(kSurplusRelay));
 }
 
 TEST_F(RelaySelectorTest, BatchIntervalGrowsWithTheActiveRelays) {
-  selector_.RecordBatch(cluster_.node_id(1), /*busy_percent=*/0, /*request_count=*/1);
+  selector_.RecordBatch(cluster_.node_id(1), /*busy_percent=*/0, kRequestBytes);
   const Duration interval = selector_.GetBatchInterval();
-  selector_.RecordBatch(cluster_.node_id(2), /*busy_percent=*/0, /*request_count=*/1);
+  selector_.RecordBatch(cluster_.node_id(2), /*busy_percent=*/0, kRequestBytes);
   EXPECT_GT(selector_.GetBatchInterval(), interval * 3 / 2);
 }
 
@@ -203,17 +208,50 @@ TEST_F(RelaySelectorTest, BusyLeaderKeepsRelayedTlsClientsFromConnecting) {
   EXPECT_FALSE(keeps_relay());
 }
 
-TEST_F(RelaySelectorTest, SendersOfSingleRequestsDoNotShrinkTheBatchesOfOthers) {
-  const auto record_batches = [this](std::uint64_t first, std::uint64_t last, int request_count) {
+TEST_F(RelaySelectorTest, OnlySendersOfLargeBatchesShrinkTheBatchesOfOthers) {
+  const auto record_batches = [this](std::uint64_t first, std::uint64_t last,
+                                     std::size_t size_bytes) {
     for (std::uint64_t relay = first; relay <= last; ++relay)
-      selector_.RecordBatch(NodeId{relay}, /*busy_percent=*/0, request_count);
+      selector_.RecordBatch(NodeId{relay}, /*busy_percent=*/0, size_bytes);
   };
-  record_batches(1, 32, /*request_count=*/10);
+  record_batches(1, 32, selector_.GetMaxBatchBytes());
   const std::size_t max_bytes = selector_.GetMaxBatchBytes();
-  record_batches(33, 400, /*request_count=*/1);
+  record_batches(33, 400, 10 * kRequestBytes);
   EXPECT_EQ(selector_.GetMaxBatchBytes(), max_bytes);
-  record_batches(33, 64, /*request_count=*/10);
+  record_batches(33, 64, max_bytes);
   EXPECT_EQ(selector_.GetMaxBatchBytes(), max_bytes / 2);
+}
+
+TEST_F(RelaySelectorTest, GroupThatStartsWithRelayedRequestsGetsRelaysByItsRate) {
+  requests_per_millisecond_ = 1;
+  for (ClientState& client : clients_) client.relay = kSurplusRelay;
+  for (int step = 0; step < 15; ++step) {
+    RecordSingleRequests(/*first_relay=*/1, /*last_relay=*/40);
+    RunTraffic(milliseconds(100));
+  }
+  auto counts = CountClientsByRelay();
+  counts.erase(kSurplusRelay);
+  EXPECT_LE(counts.size(), 8);
+  EXPECT_GE(counts.size(), 7);  // The leader is among the candidates.
+}
+
+TEST_F(RelaySelectorTest, BusyDelegateTakesNoClientsFromLessBusyRelays) {
+  RunTraffic(seconds(1));
+  const NodeId busy_delegate = cluster_.node_id(1);
+  RecordSingleRequests(/*first_relay=*/1, /*last_relay=*/100);
+  selector_.RecordBatch(busy_delegate, /*busy_percent=*/90, kRequestBytes);
+  const auto count_assignments = [&](std::uint32_t relay_busy_percent) {
+    return absl::c_count_if(clients_, [&](const ClientState& client) {
+      wire::WriteReply reply;
+      reply.add_codes(ToInteger(StatusCode::kOk));
+      selector_.RecordRequest(kGroup, client.id,
+                              {.relay = kSurplusRelay, .relay_busy_percent = relay_busy_percent},
+                              cluster_.world().Now(), kLatency, reply);
+      return !reply.relays().empty() && NodeId{reply.relays(0).node()} == busy_delegate;
+    });
+  };
+  EXPECT_EQ(count_assignments(/*relay_busy_percent=*/70), 0);
+  EXPECT_GT(count_assignments(/*relay_busy_percent=*/95), 0);
 }
 
 }  // namespace

@@ -38,7 +38,8 @@ constexpr std::uint64_t kRequestsPerMove = 16;
 // A saturated relay also delays the requests of its own groups.
 constexpr std::uint32_t kSaturatedRelayPercent = 90;
 constexpr std::uint64_t kRequestsPerUrgentMove = 2;
-// A node that is busier than this, and than the mean by the margin, keeps its clients relaying.
+// A node that is busier than this, and than the mean by the margin, keeps its clients relaying. As
+// a delegate, it takes no clients from less busy relays.
 constexpr std::uint32_t kMaxConnectingBusyPercent = 80;
 constexpr std::uint32_t kConnectingMarginPercent = 10;
 // A group needs relays above all three thresholds.
@@ -114,7 +115,8 @@ void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t clie
   const Peer* relay = &relays[client_hash % count];
   const NodeId self = context_.membership.self().peer.id;
   if (relay->id == self) return;
-  if (!contacts_.contains(relay->id)) {
+  const auto contact = contacts_.find(relay->id);
+  if (contact == contacts_.end()) {
     std::vector<const Peer*> confirmed;
     for (const Peer& candidate : std::span(relays).first(count)) {
       if (contacts_.contains(candidate.id)) confirmed.push_back(&candidate);
@@ -124,6 +126,9 @@ void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t clie
     if (confirmed.empty() && is_relayed) return reply.set_keeps_relay(true);
     if (!confirmed.empty()) relay = confirmed[context_.runtime.random()() % confirmed.size()];
     if (relay->id == self) return;
+  } else if (is_relayed && contact->second.busy_percent >
+                               std::max(kMaxConnectingBusyPercent, origin.relay_busy_percent)) {
+    return reply.set_keeps_relay(true);
   }
   ToWire(*relay, *reply.add_relays());
   reply.set_keeps_relay(may_share);
@@ -145,9 +150,9 @@ const Peer* RelaySelector::SelectLessBusyRelay(const std::vector<Peer>& relays,
   return is_less_busy && target.id != context_.membership.self().peer.id ? &target : nullptr;
 }
 
-void RelaySelector::RecordBatch(NodeId relay, std::uint32_t busy_percent, int request_count) {
+void RelaySelector::RecordBatch(NodeId relay, std::uint32_t busy_percent, std::size_t size_bytes) {
   last_batch_times_[relay] = context_.runtime.Now();
-  if (request_count > 1) last_combined_batch_times_[relay] = context_.runtime.Now();
+  if (2 * size_bytes > GetMaxBatchBytes()) last_large_batch_times_[relay] = context_.runtime.Now();
   contacts_[relay] = {context_.runtime.Now(), busy_percent};
 }
 
@@ -167,17 +172,15 @@ Duration RelaySelector::GetBatchInterval() const {
 std::size_t RelaySelector::GetMaxBatchBytes() const {
   // A node with spare CPU time has no queue to bound, and must not hide its demand from placement.
   const double factor = std::max(1.0, 10 * (1 - context_.runtime.GetLoad().busy_fraction));
-  // Any node may relay a client's first write. Such senders need no share, and hundreds of them
-  // would leave the relays of a hot group a few requests per batch.
-  const std::size_t share_count =
-      std::max({std::size_t{1}, last_combined_batch_times_.size(),
-                std::min(last_batch_times_.size(), kMaxRelayLimit / 2)});
+  // Only a sender that uses its share counts. In a cold start every node relays a few requests, and
+  // equal shares would limit a hot group's relays to a fraction of its rate.
+  const std::size_t share_count = std::max({std::size_t{1}, last_large_batch_times_.size(),
+                                            std::min(last_batch_times_.size(), kMinRelayLimit)});
   return static_cast<std::size_t>(factor * kBatchBytesOfAllRelays) / share_count;
 }
 
 bool RelaySelector::NeedsRelays(GroupId group, const GroupTraffic& traffic, Duration window) const {
-  const bool is_relayed =
-      !traffic.relays.empty() || 2 * traffic.relayed_count > traffic.request_count;
+  const bool is_relayed = !traffic.relays.empty() || traffic.IsMostlyRelayed();
   // Relaying lowers the latency that the leader sees, which therefore needs a margin. The
   // gossiped mean lags by seconds, so after a general rise every group exceeds it.
   return static_cast<double>(traffic.request_count) >= min_rate_ * Seconds(window).count() &&
@@ -202,7 +205,7 @@ void RelaySelector::FinishWindow(TimePoint now) {
   const Duration elapsed = now - std::exchange(window_start_, now);
   const auto is_old = [now](const auto& entry) { return now - entry.second > 4 * kWindow; };
   std::erase_if(last_batch_times_, is_old);
-  std::erase_if(last_combined_batch_times_, is_old);
+  std::erase_if(last_large_batch_times_, is_old);
   std::erase_if(contacts_,
                 [now](const auto& entry) { return now - entry.second.time > kWindow * 3 / 2; });
   std::erase_if(groups_, [](const auto& entry) { return entry.second.request_count == 0; });
@@ -245,14 +248,16 @@ bool RelaySelector::UpdateRelays(GroupId group, GroupTraffic& traffic, TimePoint
   return true;
 }
 
-// A leader without relays may have been saturated, and then underestimates the rate.
+// A leader that direct requests have saturated underestimates the rate. One that has received
+// relayed requests does not, and each surplus relay would cost its clients another connection.
 void RelaySelector::UpdateRelayLimit(GroupTraffic& traffic, TimePoint now) {
   const auto needed_count =
       static_cast<std::size_t>(traffic.requests_per_second / kRequestsPerSecondPerRelay);
   const bool is_new = now >= traffic.shrink_time + kReleaseDelay;
   const std::size_t limit =
-      is_new ? kMaxRelayLimit
-             : std::clamp(std::bit_ceil(needed_count), kMinRelayLimit, kMaxRelayLimit);
+      is_new && !traffic.IsMostlyRelayed()
+          ? kMaxRelayLimit
+          : std::clamp(std::bit_ceil(needed_count), kMinRelayLimit, kMaxRelayLimit);
   if (limit < traffic.relay_limit && now < traffic.shrink_time) return;
   if (limit > traffic.relay_limit && !is_new) {
     traffic.first_new_index = traffic.relay_limit;

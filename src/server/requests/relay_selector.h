@@ -30,7 +30,7 @@ class RelaySelector {
   // `reply`.
   void RecordRequest(GroupId group, std::uint64_t client_id, RequestOrigin origin, TimePoint now,
                      Duration latency, wire::WriteReply& reply);
-  void RecordBatch(NodeId relay, std::uint32_t busy_percent, int request_count);
+  void RecordBatch(NodeId relay, std::uint32_t busy_percent, std::size_t size_bytes);
   // Returns whether this node currently assigns the clients of `group` to relays.
   bool HasRelays(GroupId group) const;
   // Returns the time between one relay's batches that limits this node's total rate of batches.
@@ -44,6 +44,8 @@ class RelaySelector {
     std::uint32_t busy_percent = 0;
   };
   struct GroupTraffic {
+    bool IsMostlyRelayed() const { return 2 * relayed_count > request_count; }
+
     std::size_t request_count = 0;  // In the current window, as are the next two.
     std::size_t relayed_count = 0;
     Duration total_latency{};
@@ -81,7 +83,7 @@ class RelaySelector {
   std::map<GroupId, GroupTraffic> groups_;  // Those with a request in this or the last window.
   // These hold recent times only. A contact is a batch or the answer to a ping.
   std::map<NodeId, TimePoint> last_batch_times_;
-  std::map<NodeId, TimePoint> last_combined_batch_times_;  // Of those with several requests.
+  std::map<NodeId, TimePoint> last_large_batch_times_;  // Of those above half of the limit.
   std::map<NodeId, Contact> contacts_;
   CallbackGuard guard_;
 };

@@ -250,7 +250,7 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
         incoming.reply_token, {StatusCode::kInvalidArgument, "malformed batch of relayed writes"});
   }
   relay_selector_.RecordBatch(incoming.sender, relayed_writes_.busy_percent(),
-                              relayed_writes_.requests_size());
+                              incoming.body.size());
   const auto batch = std::make_shared<RelayedBatch>();
   batch->message.set_batch_interval_us(relay_selector_.GetBatchInterval() /
                                        std::chrono::microseconds(1));

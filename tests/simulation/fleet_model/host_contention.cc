@@ -53,7 +53,7 @@ void HostContention::SetCpuCosts(double slowdown) {
                            .per_log_sync = microseconds(400),
                            .per_received_byte = scale(Duration(25)),
                            .per_wake_up = microseconds(420),
- .per_acknowledgment = scale(microseconds(42))});
+                           .per_acknowledgment = scale(microseconds(42))});
 }
 
 void HostContention::ScheduleEvents(double events_per_second, void (HostContention::*action)()) {
