@@ -156,6 +156,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [other-schedules](other-schedules.md): Scenario tests under other seeds.
 - [history-checker](history-checker.md): Checking client histories against the guarantees.
 - [audit](audit.md): The audit of real processes: its checker, runs and findings.
+- [audit-of-0.7.0](audit-of-0.7.0.md): Independent checks of the last changes before 0.7.0.
 - [independent-review](independent-review.md): A model's review of relaxed tests and safety-critical code.
 - [cluster-test-races](cluster-test-races.md): Races in the tests on real processes.
 - [checks-of-0.7.0](checks-of-0.7.0.md): Recorded histories, simulator seeds and other schedules after the loss fixes.
