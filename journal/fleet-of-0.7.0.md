@@ -29,3 +29,7 @@ Two of the four dispatchers lost 16 to 36% of their time to their hosts, and had
 **Scaled to 40 billion records on 600 servers,** which is arithmetic: the servers deliver them in 5 minutes, and take them in 27. But a route is never divided among shards, and the workload's busiest has about 8% of the records.
 At the best rate above, its shard needs 23 minutes, so **the 15 minutes are missed** for such a skew. At the 1.4 million records/s of [one unhindered restore](block-loads.md), it needs 38 instead of 30; several `restore` commands can divide a route by time.
 Scans stayed within 1.5 times with one shard for 12 servers, which would copy the other routes in about 11 minutes. With one for three servers, and during the restore, they **did not** (1.8 to 3.4, and 1.6 to 2.0 times). Only the number of shards limits the rate.
+
+## The relays' window
+
+Question: on those 200 servers, most failed inserts were refused by the relays of the three busiest routes. Do the two changes that help in the model also help there? The model's earlier gain for a cold start had not appeared on real machines, and it has no TCP acknowledgments.
