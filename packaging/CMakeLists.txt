@@ -23,6 +23,8 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/rpstoreConfigVersion.cmake DESTINATION
 install(DIRECTORY ../include/rpstore TYPE INCLUDE)
 install(DIRECTORY ../docs ../examples TYPE DOC)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
+install(CODE "set(doc_directory \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DOCDIR}\")")
+install(SCRIPT rewrite_source_links.cmake)
 install(FILES alerts.yml gateway.toml rpstore.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/rpstore)
 install(FILES rpstore.service rpstore-gateway.service DESTINATION lib/systemd/system)
 

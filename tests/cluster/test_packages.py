@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import subprocess
 import sys
 import textwrap
@@ -290,6 +291,15 @@ def test_package_keeps_the_library_of_the_previous_release_until_its_removal(deb
 
     subprocess.run([tmp_path / "control/postrm", "remove"], env=environment, check=True)
     assert not list(library_directory.iterdir())
+
+
+def test_links_of_the_installed_manual_resolve(install_root):
+    target_paths = [
+        page_path.parent / target
+        for page_path in (install_root / "usr/share/doc/rpstore").rglob("*.md")
+        for target in re.findall(r"\]\(([\w./-]+)[#)]", page_path.read_text())]
+    assert target_paths
+    assert [path for path in target_paths if not path.exists()] == []
 
 
 def test_client_library_logs_to_standard_error(install_root, tmp_path):
