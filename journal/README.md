@@ -191,6 +191,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 ### Open, wholly or in part
 
 - [aborted-handoff-stays-open](bugs/aborted-handoff-stays-open.md): An aborted handoff to a group that never started hid ownerless keys from two checks (partly fixed).
+- [absolute-url-request-refused](bugs/absolute-url-request-refused.md): An HTTP request whose target is an absolute URL gets status 400 (open).
 - [b5-round-exceeds-read-budget](bugs/b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes` (partly fixed).
 - [b6-retries-end-before-timeout](bugs/b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
 - [backlogged-client-refuses-after-recovery](bugs/backlogged-client-refuses-after-recovery.md): A few clients refuse inserts for 3 s after their group has recovered (open).

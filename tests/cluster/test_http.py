@@ -12,6 +12,7 @@ from urllib.parse import urlencode
 import pytest
 
 from harness import wait_until
+from known_bugs import known_bug
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -189,6 +190,14 @@ def test_head_old_clients_and_upper_case_hosts_are_served(node):
     for header in "", "Host: balancer.example\r\n":
         response = send_raw_request(node, f"GET /healthz HTTP/1.0\r\n{header}\r\n")
         assert response.startswith("HTTP/1.0 200")
+
+
+def test_request_target_in_absolute_form_is_served(node):
+    key = {"key": "absolute-form"}
+    assert send_request(node, "PUT", "/v1/record", key, "value")[0] == 200
+    response = send_request(node, "GET", f"http://{node.http_address}/v1/record", key)
+    with known_bug("absolute-url-request-refused"):
+        assert response == (200, key | {"value": "value"})
 
 
 def test_scan_returns_csv_columns_or_a_count(node):
