@@ -20,18 +20,22 @@ function(rpstore_add_precompiled_header kind)
   add_library(${target} OBJECT EXCLUDE_FROM_ALL ${PROJECT_BINARY_DIR}/${target}.cc)
   target_link_libraries(${target} PRIVATE fmt::fmt spdlog::spdlog)
   target_precompile_headers(${target} PRIVATE ${ARGN})
+  # Otherwise Clang rejects a header from ccache, whose inputs have other modification times.
+  target_compile_options(${target} PRIVATE
+                         "$<$<CXX_COMPILER_ID:Clang>:SHELL:-Xclang -fno-pch-timestamp>")
 endfunction()
 
 # Compiles `target` with the header set `kind`, which is `library` or `test`.
 function(rpstore_use_precompiled_header target kind)
-  if(CMAKE_DISABLE_PRECOMPILE_HEADERS OR NOT CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  if(CMAKE_DISABLE_PRECOMPILE_HEADERS)
     return()
   endif()
   target_precompile_headers(${target} REUSE_FROM rpstore_${kind}_pch)
-  # GCC rejects a header that was compiled with -fPIC in a file that is compiled with -fPIE.
+  # The compiler rejects a header that was compiled with -fPIC in a file that is compiled with -fPIE.
   target_compile_options(${target} PRIVATE -fPIC)
   # By default GCC collects its garbage at 256 MB, most of which the header alone occupies.
-  target_compile_options(${target} PRIVATE --param=ggc-min-heapsize=400000)
+  target_compile_options(${target} PRIVATE
+                         $<$<CXX_COMPILER_ID:GNU>:--param=ggc-min-heapsize=400000>)
 endfunction()
 
 rpstore_add_precompiled_header(library ${rpstore_library_headers})

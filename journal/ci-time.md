@@ -85,6 +85,38 @@ so the scheduler changes the affinity of the other stages' processes when such a
 - mold 1.10 sizes its table of merged strings from an estimate, and aborted with `ConcurrentMap is full` on one version of the ASan simulator ([the same assertion upstream](https://github.com/rui314/mold/issues/1365)).
   Any commit could meet that, so the presets link with lld. The optimized build ends with the default linker, since lld cannot run GCC's link-time optimization. Its instrumented step keeps mold, and so does the previous release's build.
 
-## Later
+## From 32 minutes
 
-With the control plane's and placement's new simulations, the ASan tests alone took 215 CPU-minutes in one run beside other work, against 183. No run with an empty cache has been timed since.
+New simulations then took CI to 32 minutes. The ASan tests used 268 CPU-minutes, and one of them, ten `upgrade` seeds in sequence, about 18 minutes of real time.
+The figures below are single runs on an EPYC machine at a load average of 40 to 50.
+
+| Change | Its own gain |
+|---|---|
+| Clang instead of GCC for ASan, with the precompiled header | Building the simulator: 58 CPU-minutes became 44. Running it: 18%, 18%, 32% and 50% less CPU time on four samples of seeds. Its code and relocations shrank from 166 to 42 MB, and its data from 122 to 10 MB |
+| `-O2` instead of `-O1` with Clang | The same build time. A microbenchmark of the image and the event queue took 1.5 s instead of 2.6, but the seeds gained between nothing and 11% |
+| One test for each seed | No CPU time. The longest test is `upgrade` seed 2 alone, which was 83 of the 96 s of its ten in release |
+| Only the nine longest ASan tests, and the one with a timeout, have priority, as a stage of their own | Not timed alone. All ASan tests used to starve the builds that the timed stages wait for, while the longest shared its CPU with the others |
+| The fuzzers' build gets the precompiled header too | Not timed alone |
+
+**Wrong guess: only the compilers' own speed differs.** The first comparison, above, did not run the programs. With both sanitizers, GCC keeps every inlined temporary on the stack
+between redzones: `RunNextEvent`, of ten lines, has a frame of 2,392 bytes. Clang's UBSan has all of GCC's default checks, and also those of float conversions and function types. TSan stays with GCC.
+
+The compilers differed in three ways. Clang evaluates arguments from left to right, so one call with two random draws changed every seed's schedule. With GCC's order written out, 21 of 21 traces are equal in both builds.
+Clang 14 also treats `json = {other_json}` as a copy instead of an array, which failed three tests. And its UBSan checks a type at a moment when one test has left no descriptor for that check.
+
+### What did not help
+
+| Option | Result |
+|---|---|
+| Removing waste from `upgrade` seed 2 | None was found. Outside `operator new` (17%) and `memcmp` (14%), no function takes 3%. The named scenarios' profile is as flat |
+| Fewer requests for scans of thousands of buckets | Not built. That seed's scans requeue 445,000 omitted regions and have 125,000 refused. A third of the simulator's clients keep only eight image entries. On a later commit, the default image for all cut the omitted regions from 275,000 to 19,000, and the time from 96 to 56 s. So many of the requests are the workload's intent |
+| Huge pages for mimalloc (`MIMALLOC_LARGE_OS_PAGES=1`); free lists in LIFO order; both | That seed took 74, 79 and 67 s instead of 86. A seed of 7 s gained 0 to 12%. Neither applies to ASan |
+| ASan: huge pages for the shadow memory, or no release of memory to the kernel | Within the noise |
+| GCC with `-O2` or `-Os`, or with traps instead of UBSan's reports | The microbenchmark took 2.7, 5.4 and 2.3 s instead of 2.4 |
+| Clang with an inlining threshold of 1,000 | It took 1.0 s instead of 1.5, but compiled a quarter slower |
+| Many tests in one process, to save its start | Two tests took 14 and 19 s of real time there, and 3 and 8 CPU-seconds alone. The allocator's share had grown, probably since the quarantine scatters its free lists |
+
+In release, seeds 1 to 20 of the seven profiles take 2.5 CPU-seconds on average: from 1.3 for `quorum-loss` to 5.5 for `upgrade`. Three of the 140 take 40% of that time.
+
+On two busy cores, the scheduler ran `programs`, `unit-build` and `unit-threads` in sequence, and the 500 threaded tests passed in 62 s. So did a sample of 40 pytest tests, of which the slowest took 209 s.
+No stage has a time limit. Of CTest's tests one has, 300 s, and it takes 2 s in release and 27 s under ASan.

@@ -58,4 +58,6 @@ set_tests_properties(${simulator_tests} PROPERTIES COST 2)
 # These seeds draw block loads into buckets of 4 KiB. scripts/stages.py gives the label priority.
 set_tests_properties(simulator_upgrade_2 simulator_one-failure_2 simulator_mixed_2 simulator_mixed_29
                      simulator_mixed_36 simulator_replay_102 PROPERTIES COST 5 LABELS long)
+# Its TIMEOUT could expire without that priority.
+set_tests_properties(fleet_model_refused_batches PROPERTIES LABELS long)
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_LIST_DIR}/test_costs.cmake)

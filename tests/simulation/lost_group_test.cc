@@ -324,7 +324,7 @@ TEST_F(LostGroupTest, InterruptedRepairListsTheRangeThatALaterRoundRecreates) {
     ASSERT_NE(plan.dump().find(action), std::string::npos) << plan;
     world_.RunFor(10s);
     ASSERT_EQ(CountOwners(), 0);
-    arguments["listed_changes"] = {plan[0]["id"]};
+    arguments["listed_changes"] = json::array({plan[0]["id"]});
   }
   ASSERT_NO_FATAL_FAILURE(
       InterruptCommand("repair", arguments, [&] { return CountOwners() == 1; }));
@@ -392,7 +392,7 @@ TEST_F(LostGroupTest, RepairMakesOnlyTheListedChangesOfAPlan) {
   json arguments = {{"accept_data_loss", true}, {"listed_changes", json::array()}};
   const json plan = client_.Administer("repair", arguments).value().at("planned_changes");
   ASSERT_EQ(plan.size(), 2);
-  arguments["listed_changes"] = {plan[0]["id"]};
+  arguments["listed_changes"] = json::array({plan[0]["id"]});
   const json result = client_.Administer("repair", arguments).value();
   EXPECT_EQ(result["changes"], json::array({plan[0]["description"]}));
   EXPECT_EQ(result.value("planned_changes", json::array()).size(), 1);

@@ -299,7 +299,7 @@ TEST(ReplacedNodeTest, RepairProceedsOnceItIsDeclaredDeadAfterItsSuccessorHasLef
     ASSERT_TRUE(client.Administer(
         "node-remove", {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}}));
     cluster.world().RunFor(60s);
-    addresses = {addresses[0]};
+    addresses = json::array({addresses[0]});
   }
   EXPECT_EQ(client.Administer("repair", repair_arguments).value()["ok"], true);
   EXPECT_EQ(client.Put("key", "new").ToString(), "ok");

@@ -10,12 +10,14 @@
 #include <tuple>
 #include <utility>
 
+#include <absl/base/config.h>
+
 #include "base/error.h"
 
 namespace rpstore {
 namespace {
 
-#ifdef __SANITIZE_ADDRESS__
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
 constexpr time_t kSanitizerSlowdown = 10;
 #else
 constexpr time_t kSanitizerSlowdown = 1;

@@ -141,8 +141,11 @@ ScanOptions RandomWorkload::DrawScanOptions() {
   if (random_.DrawBoolean(0.2)) options.to.reset();
   if (random_.DrawBoolean(0.4)) options.limit = random_.DrawOneOf({1, 2, 10, 100});
   options.reverse = random_.DrawBoolean(0.3);
-  if (query_random_.DrawBoolean(0.4))
-    history::SelectValueClass(DrawValueClass(), query_random_.DrawBoolean(), options);
+  if (query_random_.DrawBoolean(0.4)) {
+    // GCC and Clang evaluate arguments in opposite orders, and must run the same schedule.
+    const bool is_projected = query_random_.DrawBoolean();
+    history::SelectValueClass(DrawValueClass(), is_projected, options);
+  }
   return options;
 }
 

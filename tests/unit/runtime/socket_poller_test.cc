@@ -9,6 +9,8 @@
 #include <deque>
 #include <fstream>
 
+#include <boost/system/system_error.hpp>
+
 #include "base/error.h"
 #include "runtime/event_loop.h"
 
@@ -114,6 +116,8 @@ TEST(EventLoopTest, CreationWithoutFreeDescriptorsIsAnError) {
   // A loop needs four descriptors. UBSan needs two to check the type of the exception.
   const rlimit low_limit{static_cast<rlim_t>(lowest_free_descriptor) + 3, limit.rlim_max};
   ASSERT_TRUE(EventLoop::Create({}));
+  // Asio constructs its exception while none is free, so UBSan must have cached these types.
+  std::ignore = boost::system::system_error({EMFILE, boost::system::system_category()}, "");
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
   const auto loop = EventLoop::Create({});
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
