@@ -448,6 +448,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [python-tls-crash-at-exit](bugs/python-tls-crash-at-exit.md): A Python program with an active TLS client could crash at exit (fixed).
 - [queued-upload-lands-late](bugs/queued-upload-lands-late.md): A write that waited for HTTP memory ran long after its caller had closed.
 - [range-alert-silent-after-restart](bugs/range-alert-silent-after-restart.md): `RpstoreRangeUnavailable` stayed silent after a restart of all nodes.
+- [read-only-rebuild-confirmation](bugs/read-only-rebuild-confirmation.md): A node ignored a `rebuild-inventory` that root had created (fixed).
 - [read-overload-sustains-itself](bugs/read-overload-sustains-itself.md): An open-loop read overload outlasts the handoffs that relieve it.
 - [read-position-misses-refused-range](bugs/read-position-misses-refused-range.md): A read position did not cover the refused part of a scattered range (fixed).
 - [reads-exceed-memory-limit](bugs/reads-exceed-memory-limit.md): HTTP reads of values that expand in JSON exceeded `--memory-limit`.

@@ -63,9 +63,10 @@ Status DataDirectory::Open(bool confirms_rebuild) {
   });
   if (!lock) return lock.error().AddContext("cannot lock the data directory");
   file_lock_ = std::move(*lock);
+  // Read-only, because an operator usually creates the file as root.
+  const std::string confirmation_path = fmt::format("{}/{}", path_, kRebuildConfirmationName);
   is_rebuild_confirmed_ =
-      confirms_rebuild ||
-      CheckFileExists(file_system, fmt::format("{}/{}", path_, kRebuildConfirmationName)).ok();
+      confirms_rebuild || file_system.OpenFile(confirmation_path, OpenMode::kReadOnly).has_value();
   return LoadOrCreateIdentity();
 }
 

@@ -135,3 +135,16 @@ def test_lost_thread_directory_is_given_up_by_rebuilding_the_inventory(
     node.start()
     cluster.wait_until_healthy()
     assert cluster.run_command("get", "key").stdout.strip() == "value"
+
+
+def test_rebuild_confirmation_need_not_be_writable(cluster: Cluster) -> None:
+    node = cluster.nodes[0]
+    node.kill()
+    (node.data_directory / "inventory").write_bytes(b"")
+    confirmation_path = node.data_directory / "rebuild-inventory"
+    confirmation_path.touch(mode=0o444)
+    if os.geteuid() == 0:
+        node.wrapper = [*node.wrapper, "setpriv", "--bounding-set=-dac_override"]
+    node.start()
+    cluster.wait_until_healthy()
+    assert not confirmation_path.exists()
