@@ -13,6 +13,8 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(peer_bench EXCLUDE_FROM_ALL ${sources} etcd.pb.cc etcd.grpc.pb.cc
                           ${PROJECT_SOURCE_DIR}/src/cli/bench_flags.cc
                           ${PROJECT_SOURCE_DIR}/src/cli/command.cc
+                          ${PROJECT_SOURCE_DIR}/src/cli/console.cc
+                          ${PROJECT_SOURCE_DIR}/src/cli/local_path.cc
                           ${PROJECT_SOURCE_DIR}/src/cli/allocator.cc
                           ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
 add_dependencies(peer_bench etcd_stubs)
