@@ -90,8 +90,8 @@ class CongestionRun:
         return dict(json.loads(merged_path.read_text()))
 
     def print_rows(self, report: Json) -> None:
-        print("second  inserts/s   failed    p50    p99  scan p99  connects     open  packets/s"
-              "  writer cores  server cores")
+        print("second  inserts/s   failed    p50    p99  scan p99  connects   closed     open"
+              "  packets/s  resent/s  writer cores  server cores")
         step = self._options.row_seconds
         for start in range(0, len(self._samples) - step, step):
             timeline = report["measurements"]["timeline"][start:start + step]
@@ -101,8 +101,9 @@ class CongestionRun:
             print(f"{start:6} {inserts.success_count / step:10.0f} {inserts.error_count:8}"
                   f" {inserts.compute_quantile_ms(0.5):6.0f} {inserts.compute_quantile_ms():6.0f}"
                   f" {scans.compute_quantile_ms():9.0f} {increase['ActiveOpens']:9}"
-                  f" {last['CurrEstab']:8}"
+                  f" {increase['EstabResets']:8} {last['CurrEstab']:8}"
                   f" {(increase['OutSegs'] + increase['RetransSegs']) / step:10.0f}"
+                  f" {increase['RetransSegs'] / step:9.0f}"
                   f" {increase['writer_seconds'] / step:13.2f}"
                   f" {increase['server_seconds'] / step:13.2f}")
         measurements = report["measurements"]

@@ -47,12 +47,74 @@ Without the limit on an iteration's calls, the last row was 116 and 87. So that 
 Nor does it apply if 4,096 calls would take at most 500 ms. With 1,000 clients per thread and 240,000 inserts a second offered, full iterations took 100 to 420 ms. The limit split them,
 into 3,804, 292, 695, 1,288 and 479 calls in one trace, because a short remainder was charged for the replies to its predecessor. That exception's effect on goodput is unproven: on the loaded machine, every build varied between about 20,000 and 80,000.
 
+## Tried: fewer look-ups and a smaller window
+
+[These changes](congested-clients.patch) were **not adopted**, because of [a run on 200 servers](#why-it-was-not-adopted). With the design above, the kernel still ends about 2,000 of 2,400 connections, because one of their packets was dropped for 6 s (`TCP_USER_TIMEOUT`). The link is a third too slow, yet a sample of one variant had 76% of the packets dropped.
+In the first 2 s the client sent 10,000 packets a second instead of 4,200. The variants below show that look-ups started this: each stalled write asks up to three nodes, 50 ms apart, and the link's queue takes 100 ms.
+They also made the losses last. TCP joins the stuck messages of a connection into one large packet, and a full queue admits small packets first.
+
+| Cause | Change |
+|---|---|
+| The first retransmission is a tail loss probe, which `tcpi_retransmits` does not count | A packet that is unacknowledged 200 ms beyond the round trip counts too. A request is checked every 100 ms |
+| Look-ups began before the retransmission could be answered | For such a request they wait five recent latencies, run one at a time, and pause after a slow answer |
+| Only answered requests counted, and few were answered | Every retransmission raises the rate. One answer then confirms it, which a failed zone never gives |
+| Half of the pending requests was no limit, and 200 windows of one request exceed the queue of 130 packets | The window starts at 1, and can fall to a quarter: a gap between requests |
+| A dozen deliveries ended the congestion, and released the whole backlog | About 30 do |
+| Resends and trial connections | None for some seconds after a confirmed loss |
+
+Each variant ran once, with switches in a throwaway build. A writer that shared its core with other jobs did better in every variant, so only large differences mean anything.
+
+| Variant | Closed connections |
+|---|---|
+| A counter of retransmissions as the signal, and no early end | No gain: over 1,000 |
+| That, from the first loss on | 1,150 |
+| That, with a window down to a quarter, and no look-ups, resends or trials: the bound | 2 |
+| The bound, with look-ups | 1,190 |
+| The bound, with resends | 19 |
+| The bound, with trials | 44 |
+| An answer that the leader is active suspends look-ups | No gain |
+| A lone silent connection gets its trial only after 2 s | No gain |
+
+The same command, with both builds side by side, at a load average of 40 to 90 on 32 cores. The first three runs preceded the two corrections below.
+
+| 4 Mbit/s for 10 s, five runs | Before | After |
+|---|---|---|
+| Closed connections | 2,007; 2,090; 2,117; 1,859; 1,265 | 9; 92; 110; 30; 6 |
+| Goodput in the first 6 s | 965; 862; 791; 1,007; 1,123 | 1,651; 1,407; 1,405; 1,499; 1,446 |
+| Failed inserts | 12,938; 7,587; 8,505; 7,353; 6,873 | 4,516; 5,088; 5,000; 5,121; 6,945 |
+| Insert p99 in seconds 4 and 5 afterwards, ms | Failed; 64; 163; 228; 859 | 283; 50; 107; 233; failed |
+| Longest write, ms | 6,169; 5,651; 5,579; 5,822; 6,228 | 5,050; 5,458; 5,136; 5,562; 6,078 |
+
+The goodput exceeds the link's 1,300 because writes count in the second of their call, and queued ones share requests. A build between the corrections closed 390 connections against 2,224.
+These builds suspended trials for 5 s. The final one does for 3 s, so that a call still has time for a trial. Its one run, on an overloaded machine, closed 316 against 1,336, with a goodput of 870 for both.
+In a further run at a load average of 90, the writer also lacked CPU time, and both builds had a goodput of 410 and closed about 700.
+
+| Costs, one run each; the first and last before the corrections | Before | After |
+|---|---|---|
+| 4 writers instead of 200: goodput; closed connections | 1,659; 7 | 1,447; 1 |
+| 30 writers, and every 64th packet is lost: insert p99, ms | 103 to 126 | 92 to 121 |
+| `zone-cut-off`: failed inserts; p99 just after it, ms | 0; 64 | 0; 374 |
+
+**Two wrong rules** failed `HotRouteTest`. Delaying the look-ups of all stalled requests kept clients of a saturated leader from their relays. Pausing after an unanswered look-up stranded a client whose three contacts were in a failed zone.
+
+### Why it was not adopted
+
+One build had these changes and [a new rule for transfers](slow-leader-of-a-busy-group.md). It ran once on the same 200 servers as three other builds, and was the worst by every measure.
+
+| | Unchanged | These changes | Two builds with other changes |
+|---|---|---|---|
+| Failed inserts: cold start; steady load; a zone fails | 2,880; 0; 0 | 10,899; 3; 4,025 | 7,027; 0; 0 and 1,414; 0; 5 |
+| Steady insert p99, ms | 198 | 313 | 173 and 134 |
+
+Such runs are noisy, but neither change could be excluded as the cause. A stalled or saturated virtual machine does not acknowledge packets either, so the more sensitive signal may mistake two such servers for a congested link.
+The next run should have these changes alone, and count the clients' congestions.
+
 ## What remains
 
-- **A congested link still loses connections.** The kernel ended 1,600 to 2,200 of 2,400, because one of their packets was dropped for 6 s (`TCP_USER_TIMEOUT`). Over half of all packets were dropped.
-  A loss counts only once its request is answered, so the window closes after most connections have a stuck packet. Counting unanswered requests would also limit clients when a zone fails.
-  A longer timeout would keep the connections, but their retransmissions would pause for as long after the congestion.
-- Trials replaced another 200 to 1,000 connections there. A new connection often wins by luck against one that is backing off.
-- Not resending at all while the link is congested made no measurable difference, and was not kept.
+- **A congested link still loses most connections,** so that target is missed. The changes above would keep them only with a long queue. With `--queue-ms 10`, 1,889 closed against 2,134, and the goodput was 723 against 728. Look-ups are then answered promptly, and a single loss is repaired before the first check.
+  A client with ten requests a second needs about a second to tell its own losses from a failed zone's. A counter of retransmissions would show single losses, but was measured only with the long queue.
+- **Too little CPU time keeps all connections, but not the other bounds.** With 0.04 cores, both builds had a goodput of 70 to 700 in the first 6 s and writes of up to 6 to 10 s, in three runs on an overloaded machine.
+  The generator shares that time, and 2,000 calls a second must be created and refused. In nearly every run of either build, almost no insert succeeded for 2 to 4 s. That was not traced.
 - 200 TLS writers that start on a fifth of a core do not catch up. Their own slow handshakes look like slow seeds, so they ping all of them.
-- A call can still return late by a part of a loop iteration: up to 0.5 s was seen on the link, and once 1 s. In the simulator, where threads are never late, no write exceeds its timeout while two of three zones are lost (`UnreachableMajorityTest`).
+- A call can still return late by a part of a loop iteration. In the simulator, where threads are never late, no write exceeds its timeout while two of three zones are lost (`UnreachableMajorityTest`).
+- Streams on a slow link have [another cause](bugs/slow-link-streams-fail.md): replies that were requested and cannot be withdrawn.
