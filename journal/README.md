@@ -85,6 +85,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [write-relays](write-relays.md): Relays that batch a hot group's small writes.
 - [relay-count](relay-count.md): Relays only where they combine writes.
 - [cold-start](cold-start.md): Who connects when with TLS, and what throttled hot groups meanwhile.
+- [relay-window](relay-window.md): What starved hot groups in a cold start, and relaying through a leader's neighbors.
 - [saturated-groups](saturated-groups.md): Which messages kept a saturated group saturated, and when a slowed leader hands over.
 - [hot-route-recovery](hot-route-recovery.md): Why a hot route stayed overloaded after a cold start.
 - [spread-policy](spread-policy.md): When to spread and gather a tail, and the relays that this needed.

@@ -210,6 +210,7 @@ void ClusterView::MergeRoute(const GroupRoute& update) {
 
 void ClusterView::SampleContacts(std::span<const Peer> nodes) {
   has_route_table_ = true;
+  neighbor_relays_.SelectRelays(nodes);
   contacts_.resize(seed_count_ + std::min(nodes.size(), kMaxLearnedContacts));
   // The order is random but fixed, so that the next table yields the same contacts.
   const auto get_rank = [this](const Peer& node) { return ToInteger(node.id) * rank_multiplier_; };

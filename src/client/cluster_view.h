@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/node_health.h"
+#include "client/rpc/neighbor_relays.h"
 #include "routing/image.h"
 #include "routing/packed_index.h"
 #include "rpstore/types.h"
@@ -77,6 +78,7 @@ class ClusterView {
   // In no particular order.
   const auto& routes() const { return routes_; }
   const std::vector<Peer>& contacts() const { return contacts_; }
+  const NeighborRelays& neighbor_relays() const { return neighbor_relays_; }
   // The number of times that a route was added or changed.
   std::uint64_t route_change_count() const { return route_change_count_; }
 
@@ -93,7 +95,8 @@ class ClusterView {
   const std::vector<Peer>& confirmed_seeds_;
   const std::size_t max_routes_;
   const std::size_t seed_count_;
-  const std::uint64_t rank_multiplier_;  // Odd. It hashes node ids.
+  const std::uint64_t rank_multiplier_;               // Odd. It hashes node ids.
+  NeighborRelays neighbor_relays_{rank_multiplier_};  // Many are also contacts.
   Image image_;
   PackedIndex packed_index_;
   std::uint64_t route_change_count_ = 0;

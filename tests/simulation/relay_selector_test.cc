@@ -4,6 +4,8 @@
 #include <absl/algorithm/container.h>
 #include <gtest/gtest.h>
 
+#include <span>
+
 #include "simulation/harness/sim_cluster.h"
 
 namespace rpstore {
@@ -185,9 +187,9 @@ TEST_F(RelaySelectorTest, ClientsLeaveSurplusRelaysAlsoIfTheirDelegateIsDown) {
 
 TEST_F(RelaySelectorTest, BatchIntervalGrowsWithTheActiveRelays) {
   selector_.RecordBatch(cluster_.node_id(1), /*busy_percent=*/0, kRequestBytes);
-  const Duration interval = selector_.GetBatchInterval();
+  const Duration interval = selector_.GetBatchInterval(kGroup);
   selector_.RecordBatch(cluster_.node_id(2), /*busy_percent=*/0, kRequestBytes);
-  EXPECT_GT(selector_.GetBatchInterval(), interval * 3 / 2);
+  EXPECT_GT(selector_.GetBatchInterval(kGroup), interval * 3 / 2);
 }
 
 TEST_F(RelaySelectorTest, BusyLeaderKeepsRelayedTlsClientsFromConnecting) {
@@ -206,6 +208,31 @@ TEST_F(RelaySelectorTest, BusyLeaderKeepsRelayedTlsClientsFromConnecting) {
   EXPECT_TRUE(keeps_relay());
   cluster_.world().network().SetConditions({});
   EXPECT_FALSE(keeps_relay());
+}
+
+TEST_F(RelaySelectorTest, BusyTlsLeaderLetsBatchesFillAndStillAdmitsSomeConnections) {
+  Duration busy_time{};  // Of every 10 ms.
+  const auto count_released_clients = [&] {
+    return absl::c_count_if(std::span(clients_).first(200), [&](const ClientState& client) {
+      cluster_.machine(0).cpu().ChargeTime(busy_time);
+      cluster_.world().RunFor(milliseconds(10));
+      wire::WriteReply reply;
+      reply.add_codes(ToInteger(StatusCode::kOk));
+      selector_.RecordRequest(kGroup, client.id, {.relay = kSurplusRelay, .shares_batch = true},
+                              cluster_.world().Now(), kLatency, reply);
+      return !reply.keeps_relay();
+    });
+  };
+  cluster_.world().network().SetConditions({.uses_tls = true});
+  count_released_clients();  // A new group keeps its relays until it is measured.
+  EXPECT_EQ(count_released_clients(), 200);
+  EXPECT_EQ(selector_.GetBatchInterval(kGroup), Duration{});
+  busy_time = std::chrono::microseconds(7500);  // Above 80%, it would defer every connection.
+  count_released_clients();
+  const std::ptrdiff_t released_count = count_released_clients();
+  EXPECT_GT(released_count, 10);
+  EXPECT_LT(released_count, 120);
+  EXPECT_GT(selector_.GetBatchInterval(kGroup), milliseconds(60));
 }
 
 TEST_F(RelaySelectorTest, OnlySendersOfLargeBatchesShrinkTheBatchesOfOthers) {

@@ -13,6 +13,9 @@ constexpr std::size_t kMaxGroups = 256;
 // all the others.
 constexpr int kRelayedFirstWrites = 32;
 constexpr std::size_t kMinGroupsOfLargeCluster = 64;
+// A client with fewer leaders would use each neighbor relay for too few writes to repay its
+// handshake.
+constexpr std::size_t kMinLeadersForNeighborRelays = 24;
 constexpr Duration kMaxIdleTime = std::chrono::seconds(10);
 
 }  // namespace
@@ -118,11 +121,13 @@ void RelayTable::RelayFirstContact(GroupId group, const Peer& leader, Duration t
   if (is_first_write) ++first_write_count_;
   // Without TLS, a connection costs the servers less than one relayed write.
   if (!is_first_write && !context_.transport->NeedsTlsHandshake(leader)) return;
-  if (FindEntry(group) != nullptr || (!is_first_write && TryAdmitConnection(leader, timeout)))
-    return;
+  if (FindEntry(group) != nullptr) return PreferNeighborRelay(group, leader);
+  if (!is_first_write && TryAdmitConnection(leader, timeout)) return;
   if (is_large_cluster) {
     if (!common_relay_) common_relay_ = context_.view.ChooseContact(GroupId{}, {});
     RenewEntry(group);
+    if (relayed_leaders_.size() < kMinLeadersForNeighborRelays) relayed_leaders_.insert(leader.id);
+    PreferNeighborRelay(group, leader);
   } else {
     // This may be a seed of a large cluster, which must not become the common relay.
     const Peer& contact = context_.view.ChooseContact(GroupId{}, {});
@@ -131,6 +136,21 @@ void RelayTable::RelayFirstContact(GroupId group, const Peer& leader, Duration t
   }
   context_.runtime.HitProbe(is_first_write ? "client.first_contact_relayed"
                                            : "client.connection_postponed");
+}
+
+void RelayTable::PreferNeighborRelay(GroupId group, const Peer& leader) {
+  Entry& entry = entries_.at(group);
+  if (entry.assigned_relay || relayed_leaders_.size() < kMinLeadersForNeighborRelays ||
+      !context_.transport->NeedsTlsHandshake(leader)) {
+    return;
+  }
+  const Peer* neighbor = context_.view.neighbor_relays().FindRelay(leader.id);
+  if (neighbor == nullptr || context_.health.NeedsProbe(*neighbor) ||
+      context_.health.GetSuspicion(*neighbor) >= Suspicion::kSilent) {
+    return;
+  }
+  context_.runtime.HitProbe("client.neighbor_relay_chosen");
+  entry.assigned_relay = *neighbor;
 }
 
 // Thousands of handshakes would saturate the leader of a group that has just become hot, only for

@@ -47,6 +47,8 @@ class RelayTable {
   const Entry* FindEntry(GroupId group) const;
   // Adds the entry if it is missing, and postpones its expiry.
   Entry& RenewEntry(GroupId group);
+  // Replaces the common relay of `group`, which has an entry, with a neighbor of `leader`.
+  void PreferNeighborRelay(GroupId group, const Peer& leader);
   void HandleCutOffRelay(GroupId group, const Peer& relay);
   // Returns false until `leader` has accepted a relayed write and asked for no relay, and while
   // another leader's handshake is pending.
@@ -60,6 +62,7 @@ class RelayTable {
   int first_write_count_ = 0;
   // The leaders without a connection that have answered a relayed write and asked for no relay.
   absl::btree_set<NodeId> connectable_leaders_;
+  absl::btree_set<NodeId> relayed_leaders_;  // The first few whose first write was relayed.
   Peer connecting_leader_;
   TimePoint connection_deadline_;
   bool is_connecting_to_relay_ = false;

@@ -42,10 +42,26 @@ constexpr std::uint64_t kRequestsPerUrgentMove = 2;
 // a delegate, it takes no clients from less busy relays.
 constexpr std::uint32_t kMaxConnectingBusyPercent = 80;
 constexpr std::uint32_t kConnectingMarginPercent = 10;
+// Above this, a TLS node spends ever less on handshakes, and lets the batches of its other groups
+// fill for longer. The longest interval leaves a reply time to precede the client's first poll.
+constexpr std::uint32_t kMinSavingBusyPercent = 55;
+constexpr std::uint32_t kFullSavingBusyPercent = 83;
+constexpr double kMaxDeferralProbability = 7.0 / 8;
+constexpr Duration kMaxSavingBatchInterval = std::chrono::milliseconds(120);
+// Up to this rate, a leader's neighbors can relay a group without delegates.
+constexpr double kMaxNeighborRequestsPerSecond = 2500;
 // A group needs relays above all three thresholds.
 constexpr double kMinRequestsPerSecond = 600;
 constexpr double kMinRatioToMeanNode = 2;
 constexpr double kMinPendingRequests = 9;
+
+// Returns 0 to 1.
+double ComputeSavingFactor(std::uint32_t busy_percent) {
+  return static_cast<double>(
+             std::clamp(busy_percent, kMinSavingBusyPercent, kFullSavingBusyPercent) -
+             kMinSavingBusyPercent) /
+         (kFullSavingBusyPercent - kMinSavingBusyPercent);
+}
 
 }  // namespace
 
@@ -83,7 +99,8 @@ void RelaySelector::RecordRequest(GroupId group, std::uint64_t client_id, Reques
   // A new leader or owner keeps its predecessor's relays until it has measured the traffic.
   const bool is_unmeasured =
       traffic.relayed_count > 1 && traffic.window_count < kReleaseDelay / kWindow;
-  reply.set_keeps_relay(is_unmeasured || (defers_connections_ && origin.relay != NodeId{}));
+  reply.set_keeps_relay(is_unmeasured || (defers_connections_ && origin.relay != NodeId{}) ||
+                        (origin.shares_batch && DrawDeferral()));
 }
 
 void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t client_id,
@@ -105,6 +122,11 @@ void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t clie
     if (const Peer* target = SelectLessBusyRelay(relays, origin))
       ToWire(*target, *reply.add_relays());
     return;
+  }
+  if (origin.shares_batch && tls_busy_percent_ > kMinSavingBusyPercent &&
+      traffic.requests_per_second < kMaxNeighborRequestsPerSecond &&
+      origin.relay_busy_percent < kSaturatedRelayPercent) {
+    return reply.set_keeps_relay(true);
   }
   std::size_t count = relays.size();
   // Batches of closed-loop requests cannot wait to fill. With c requests pending and k relays, the
@@ -162,11 +184,14 @@ bool RelaySelector::HasRelays(GroupId group) const {
          context_.runtime.Now() < found->second.release_time;
 }
 
-Duration RelaySelector::GetBatchInterval() const {
+Duration RelaySelector::GetBatchInterval(GroupId group) const {
   const int factor = has_limited_relays_ ? 2 : 1;
-  return std::min<Duration>(
+  const Duration interval = std::min<Duration>(
       static_cast<int>(last_batch_times_.size()) * factor * kBatchIntervalPerRelay,
       kMaxBatchInterval);
+  if (HasRelays(group)) return interval;
+  return std::max(interval, std::chrono::round<Duration>(ComputeSavingFactor(tls_busy_percent_) *
+                                                         kMaxSavingBatchInterval));
 }
 
 std::size_t RelaySelector::GetMaxBatchBytes() const {
@@ -200,7 +225,15 @@ bool RelaySelector::ShouldDeferConnections() const {
   return busy_percent > total_percent / nodes.size() + kConnectingMarginPercent;
 }
 
+bool RelaySelector::DrawDeferral() const {
+  const double probability = kMaxDeferralProbability * ComputeSavingFactor(tls_busy_percent_);
+  return probability > 0 &&
+         static_cast<double>(context_.runtime.random()() % 100) < 100 * probability;
+}
+
 void RelaySelector::FinishWindow(TimePoint now) {
+  tls_busy_percent_ =
+      context_.runtime.network().UsesTls() ? context_.runtime.GetLoad().GetBusyPercent() : 0;
   defers_connections_ = ShouldDeferConnections();
   const Duration elapsed = now - std::exchange(window_start_, now);
   const auto is_old = [now](const auto& entry) { return now - entry.second > 4 * kWindow; };

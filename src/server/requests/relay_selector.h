@@ -13,6 +13,7 @@ struct RequestOrigin {
   NodeId relay{};  // Zero if the request was not relayed.
   bool is_closed_loop = false;
   std::uint32_t relay_busy_percent = 0;
+  bool shares_batch = false;  // With other relayed requests.
 };
 
 // Decides which groups led by this node need relays, and assigns their clients to them.
@@ -34,7 +35,7 @@ class RelaySelector {
   // Returns whether this node currently assigns the clients of `group` to relays.
   bool HasRelays(GroupId group) const;
   // Returns the time between one relay's batches that limits this node's total rate of batches.
-  Duration GetBatchInterval() const;
+  Duration GetBatchInterval(GroupId group) const;
   // Returns the size of a batch that limits the bytes that all relays have in flight to this node.
   std::size_t GetMaxBatchBytes() const;
 
@@ -67,6 +68,8 @@ class RelaySelector {
   bool NeedsRelays(GroupId group, const GroupTraffic& traffic, Duration window) const;
   // Returns whether relayed clients should wait with their TLS handshakes.
   bool ShouldDeferConnections() const;
+  // Like ShouldDeferConnections, for one client whose request cost few packets.
+  bool DrawDeferral() const;
   void FinishWindow(TimePoint now);
   // Returns whether the group uses fewer relays than it could.
   bool UpdateRelays(GroupId group, GroupTraffic& traffic, TimePoint now) const;
@@ -79,6 +82,7 @@ class RelaySelector {
   TimePoint window_start_;
   bool has_limited_relays_ = false;  // Of every group that has relays.
   bool defers_connections_ = false;
+  std::uint32_t tls_busy_percent_ = 0;      // As of the last window. Zero without TLS.
   double min_rate_;                         // In requests per second, as of the last window.
   std::map<GroupId, GroupTraffic> groups_;  // Those with a request in this or the last window.
   // These hold recent times only. A contact is a batch or the answer to a ping.

@@ -252,8 +252,6 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
   relay_selector_.RecordBatch(incoming.sender, relayed_writes_.busy_percent(),
                               incoming.body.size());
   const auto batch = std::make_shared<RelayedBatch>();
-  batch->message.set_batch_interval_us(relay_selector_.GetBatchInterval() /
-                                       std::chrono::microseconds(1));
   batch->message.set_max_batch_bytes(relay_selector_.GetMaxBatchBytes());
   batch->unanswered_count = relayed_writes_.requests_size();
   for (int index = 0; index < relayed_writes_.requests_size(); ++index) {
@@ -262,10 +260,16 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
     ReplyTarget target{incoming.reply_token, batch, index};
     BucketGroup* group =
         ParseRequest(body).ok() ? FindWriteOwner(context_.buckets, request_) : nullptr;
+    if (index == 0) {  // All requests of a batch address one group.
+      batch->message.set_batch_interval_us(
+          relay_selector_.GetBatchInterval(GroupId{request_.relay_group()}) /
+          std::chrono::microseconds(1));
+    }
     if (group != nullptr && group->replica().IsLeader()) {
       ExecuteWrite(*group, body.size(), incoming.arrival_time,
                    GetStartTime(incoming, relayed_writes_.waited_ms(index)),
-                   {incoming.sender, request_.is_closed_loop(), relayed_writes_.busy_percent()},
+                   {incoming.sender, request_.is_closed_loop(), relayed_writes_.busy_percent(),
+                    relayed_writes_.requests_size() > 1},
                    std::move(target));
     } else {
       SendReply(target, DeclineRelayedWrite(group));

@@ -1,6 +1,7 @@
 // The nodes to which a client sends work that any node can do: its home node and its relays.
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "client/rpc/relay_table.h"
@@ -153,6 +154,45 @@ TEST_F(RelayChoiceTest, TlsClientConnectsOnlyToALeaderThatHasAskedForNoRelay) {
     reply.set_keeps_relay(group == kFirstGroup);
     relays_.ApplyReply(group, group, &relay, reply);
     EXPECT_EQ(is_relayed(group), reply.keeps_relay());
+  }
+}
+
+TEST_F(RelayChoiceTest, AllClientsReachALeaderThroughAFewNodesAndShareThemEvenly) {
+  std::map<NodeId, int> client_counts;  // By relay of the first node.
+  for (int index = 0; index < 1000; ++index) {
+    NeighborRelays neighbors(runtime_.random()());
+    EXPECT_EQ(neighbors.FindRelay(nodes_[0].id), nullptr);
+    neighbors.SelectRelays(nodes_);
+    std::set<NodeId> relays;
+    for (const Peer& leader : nodes_) relays.insert(neighbors.FindRelay(leader.id)->id);
+    ASSERT_EQ(relays.size(), nodes_.size() / 16);
+    ++client_counts[neighbors.FindRelay(nodes_[0].id)->id];
+  }
+  EXPECT_GE(client_counts.size(), 8);
+  EXPECT_LE(client_counts.size(), 32);
+  for (const auto& [relay, count] : client_counts) EXPECT_LT(count, 2000 / client_counts.size());
+}
+
+TEST_F(RelayChoiceTest, OnlyATlsClientOfManyLeadersUsesTheirNeighborsAndNoSilentOne) {
+  world_.network().SetConditions({.uses_tls = true});
+  context_.view.SampleContacts(nodes_);
+  for (std::size_t index = 0; index < nodes_.size(); ++index)
+    context_.view.MergeRoute({.group = GroupId{index + 1}, .members = {nodes_[index]}});
+  const auto get_neighbor = [this](std::size_t index) {
+    return *context_.view.neighbor_relays().FindRelay(nodes_[index].id);
+  };
+  const auto relay_first_write = [this](std::size_t index) {
+    relays_.RelayFirstContact(GroupId{index + 1}, nodes_[index], std::chrono::seconds(1));
+    return GetRelay(GroupId{index + 1});
+  };
+  const Peer common_relay = GetHomeNode();
+  for (std::size_t index = 0; index < 23; ++index)
+    EXPECT_EQ(relay_first_write(index), common_relay);
+  for (std::size_t index = 23; index < 50; ++index)
+    EXPECT_EQ(relay_first_write(index), get_neighbor(index));
+  for (std::size_t index = 50; index < nodes_.size(); ++index) {
+    context_.health.SuspectNode(get_neighbor(index), Suspicion::kSilent);
+    EXPECT_EQ(relay_first_write(index), common_relay);
   }
 }
 
