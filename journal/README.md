@@ -92,6 +92,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [relays-or-more-groups](relays-or-more-groups.md): Whether hash slots make relays unnecessary.
 - [placement-one-balancer](placement-one-balancer.md): One decision for transfers, moves, spreads and gathers.
 - [placement-at-rest](placement-at-rest.md): Moving load and leaderships only off congested nodes, and election timeouts under stalls.
+- [slow-leader-of-a-busy-group](slow-leader-of-a-busy-group.md): Why moves are not the scan tail on 200 servers, and a rule for transfers that was not adopted.
 - [placement-under-saturation](placement-under-saturation.md): Busy targets, slow spreads, and the remedies tried.
 
 ## Writes and overload
