@@ -53,7 +53,7 @@ The two rules of the third row were measured only together. They save 10% of the
 
 With *neighbor relays*, the nodes form classes of about 16, and a client of 24 or more leaders reaches a new one through its own node of that leader's class. A leader thus hears from 16 relays instead of all.
 A busy leader lets their batches fill for up to 120 ms, and admits as few as one in eight of their clients' connections. These parts were not measured separately.
-In the model they save 33 to 42% of the batches and 4 points of the median server's CPU time, but fail more inserts than the third row. The VMs decided.
+In the model they save 33 to 42% of the batches and 4 points of the median server's CPU time, but fail more inserts than the third row.
 
 The next table is without neighbor relays.
 
@@ -68,16 +68,22 @@ The next table is without neighbor relays.
 
 ## On the VMs
 
-200 servers and 3,400 writers, one run each, in this order on the same machines:
+200 servers and 3,400 writers, in this order on the same machines:
 
-| Build | Failed inserts in seconds 0 to 10; 10 to 40 | After a zone's crash | Steady insert p99, ms |
-|---|---|---|---|
-| The third row | 2,121; **4,906** | 0 | 173 |
-| **With neighbor relays** | 1,392; 22 | 5 | 134 |
-| Before | 2,812; 68 | 0 | 198 |
+| Build | Failed inserts in seconds 0 to 10; 10 to 40 | After a zone's crash | Batches per server and second, in seconds 0 to 5; 5 to 10 | Steady insert p99, ms |
+|---|---|---|---|---|
+| The third row | 2,121; **4,906** | 0 | 347; 360 | 173 |
+| **With neighbor relays** | 1,392; 22 | 5 | 218; 250 | 134 |
+| Before | 2,812; 68 | 0 | 337; 342 | 198 |
+| A trial of [another rule for transfers](slow-leader-of-a-busy-group.md) | 10,293; 606 | 4,025 | 336; 359 | 313 |
+| **With neighbor relays** | 2,101; 0 | 0 | 223; 243 | 134 |
+| The third row | 425; 0 | 0 | 354; 362 | 110 |
 
-**The window's fix alone showed no gain here, and may have done harm.** Half of its failures were on a route that became the busiest during the cold start. Starting such a group with few relays is a suspect; that was not tested.
-Runs of one build differ as much as these do: the build from before failed 1,530 inserts after the crash in the first table's run. No build has run on more than 200 servers, where the window should matter more.
+**Two runs of one build differ more than the builds do, so these runs show no gain in failures for either change.** The window's fix alone had the best run and nearly the worst.
+Half of the latter's failures were on a route that became the busiest during the cold start. Starting such a group with few relays is a suspect; that was not tested.
+
+Neighbor relays were kept because they save a third of the batches in both runs, and because that build failed fewer inserts than the one before in both runs and on all three seeds.
+No build has run on more than 200 servers, where both changes should matter more.
 
 ## Rejected
 
@@ -92,7 +98,7 @@ Smaller models misled too: with slower machines and lower rates, few groups are 
 
 ## What remains
 
-The VMs' figures here are from before the changes. With them, a cold start still fails inserts, three quarters of them by a timeout and few on the hot routes. Those were not traced.
+The VMs' figures here are from before the changes. With them, a cold start still fails inserts. In the first run, three quarters ended as `outcome_unknown`, and few were on the hot routes. They were not traced.
 
 - **Cold start.** In seconds 5 to 10, batches of 1.3 writes add 1,260 frames a second to a server, and by estimate as many ACKs: four fifths of its extra packets. Handshakes are most of the rest.
   The model's remaining failures are in the few groups with a member that is 98% busy. Placement refuses 6,000 offers to move their load, since every target is busy too, and it spreads no route below 7,000 writes a second.
