@@ -8,6 +8,7 @@
 #include <bit>
 #include <compare>
 #include <cstring>
+#include <deque>
 #include <utility>
 
 #include "base/error.h"
@@ -105,8 +106,28 @@ class GroupOrder {
   std::vector<std::uint8_t> is_numeric_;
 };
 
-// Sorts `groups`, and merges those that differ only in spelling, as 1 and 1.0 do.
-void SortAndMergeGroups(std::vector<Group>& groups, std::size_t column_count) {
+// Returns the cells of `left`, except that a string of `right` replaces an equal number. A column
+// that was ordered as text thus keeps a string, and its readers do not take it for numbers.
+std::string MergeCells(std::string_view left, std::string_view right) {
+  std::string merged;
+  while (!left.empty()) {
+    const char* const left_start = left.data();
+    const char* const right_start = right.data();
+    const bool is_left_number = DecodeCell(left).type() == CellType::kNumber;
+    const bool is_right_number = DecodeCell(right).type() == CellType::kNumber;
+    if (is_left_number && !is_right_number) {
+      merged.append(right_start, right.data());
+    } else {
+      merged.append(left_start, left.data());
+    }
+  }
+  return merged;
+}
+
+// Sorts `groups`, and merges those that differ only in spelling, as 1 and 1.0 do. The merged ones
+// refer to `merged_cells`.
+void SortAndMergeGroups(std::vector<Group>& groups, std::size_t column_count,
+                        std::deque<std::string>& merged_cells) {
   const GroupOrder order(groups, column_count);
   for (Group& group : groups) group.sort_key = order.ComputeSortKey(group);
   std::ranges::sort(groups, [&](const Group& left, const Group& right) {
@@ -117,7 +138,13 @@ void SortAndMergeGroups(std::vector<Group>& groups, std::size_t column_count) {
   std::size_t size = 0;
   for (const Group& group : groups) {
     if (size > 0 && std::is_eq(order.CompareGroups(groups[size - 1], group))) {
-      groups[size - 1].count += group.count;
+      Group& kept = groups[size - 1];
+      kept.count += group.count;
+      if (kept.encoded_cells == group.encoded_cells) continue;
+      if (std::string cells = MergeCells(kept.encoded_cells, group.encoded_cells);
+          cells != kept.encoded_cells) {
+        kept.encoded_cells = merged_cells.emplace_back(std::move(cells));
+      }
     } else {
       groups[size++] = group;
     }
@@ -263,7 +290,8 @@ Result<std::vector<CellTable>> GroupCounter::Finish() {
   groups.reserve(groups.capacity() + total.by_encoded_cells.size());
   for (const auto& [cells, count] : total.by_encoded_cells) groups.push_back({cells, count});
   for (const std::string& chunk : counted_chunks_) AppendCountedGroups(chunk, column_count, groups);
-  SortAndMergeGroups(groups, column_count);
+  std::deque<std::string> merged_cells;
+  SortAndMergeGroups(groups, column_count, merged_cells);
   std::size_t cell_bytes = 0;
   for (const Group& group : groups) cell_bytes += group.encoded_cells.size();
   if (Status status = CheckLimits(groups.size(), cell_bytes); !status.ok())

@@ -221,6 +221,19 @@ def test_python_filters_and_groups(parcels, rpstore):
                 client.query("R17", **arguments)
 
 
+def test_column_stays_text_if_its_strings_are_grouped_with_equal_numbers(parcels, rpstore):
+    cells = [(1, "7"), ("1", 7), (1.0, 7), (10, 7), (2, 7)]
+    with rpstore.Client(parcels.seeds) as client:
+        for index, (first, second) in enumerate(cells):
+            client.put(f"mixed/{index}", json.dumps({"first": first, "second": second}))
+        try:
+            table = client.query(prefix="mixed/", group_by=["first", "second"])
+        finally:
+            client.erase_range("mixed/", "mixed0")
+    assert table.to_pydict() == {"first": ["1", "1.0", "10", "2"], "second": ["7"] * 4,
+                                 "count": [2, 1, 1, 1]}
+
+
 def test_python_asyncio_runs_queries_concurrently(parcels, rpstore):
     async def run_queries():
         async with rpstore.AsyncClient(parcels.seeds) as client:
