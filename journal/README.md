@@ -216,7 +216,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [large-batch-delays-others](bugs/large-batch-delays-others.md): A large HTTP batch for an unavailable range delays other large requests (open).
 - [lost-founder-leaves-stuck-group](bugs/lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
 - [lost-range-blocks-healthy-writes](bugs/lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
-- [merged-groups-read-as-numbers](bugs/merged-groups-read-as-numbers.md): Groups of a column with numbers and equal strings were repeated and out of order (fixed).
 - [missed-retirement-stops-recovered-group](bugs/missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
 - [observer-repeats-repaired-rollback](bugs/observer-repeats-repaired-rollback.md): `node confirm-disks` refuses a replica that has caught up after a rollback (open).
 - [plain-dead-needs-flag-after-restart](bugs/plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
@@ -408,6 +407,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [lost-thread-blocks-recovery](bugs/lost-thread-blocks-recovery.md): The lost event loop of a running node could not be declared dead.
 - [many-versions-exceed-frame](bugs/many-versions-exceed-frame.md): The reply for a key with many large stored versions exceeded a frame.
 - [merge-undoes-later-erasures](bugs/merge-undoes-later-erasures.md): `restore --base` brought back erased keys, and the runbook skipped a recovery's writes (fixed).
+- [merged-groups-read-as-numbers](bugs/merged-groups-read-as-numbers.md): Groups of a column with numbers and equal strings were repeated and out of order (fixed).
 - [missing-state-directory](bugs/missing-state-directory.md): A replica without its empty state directory was neither repaired nor replaced.
 - [missing-thread-directory](bugs/missing-thread-directory.md): A node started without its `thread-N` directory.
 - [moved-seed-blocks-new-clients](bugs/moved-seed-blocks-new-clients.md): A new client with two seeds fails after one of them has changed its address (fixed).
