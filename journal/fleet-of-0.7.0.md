@@ -33,3 +33,7 @@ Scans stayed within 1.5 times with one shard for 12 servers, which would copy th
 ## The relays' window
 
 Question: on those 200 servers, most failed inserts were refused by the relays of the three busiest routes. Do the two changes that help in the model also help there? The model's earlier gain for a cold start had not appeared on real machines, and it has no TCP acknowledgments.
+
+## The last build
+
+Question 3, on the frozen code: `whole-load` with a power loss, and then the variant `whole-fleet` of `real-size`, on 600 servers or the most that are available.
