@@ -15,9 +15,12 @@ from peers.etcd import Etcd
 from peers.measurement import HALF_LOAD_SCAN_RATES, Measurement
 from peers.mongodb import Mongodb
 from peers.postgresql import CoveringPostgresql, Postgresql
-from peers.system import CPUS_PER_REPLICA, REPLICA_COUNT, Resources, Rpstore, System
+from peers.system import (CPUS_PER_REPLICA, REPLICA_COUNT, PreviousRpstore, Resources, Rpstore,
+                          System)
 
 SYSTEM_CLASSES: list[type[System]] = [Rpstore, CoveringPostgresql, Postgresql, Mongodb, Etcd]
+if "RPSTORE_PREVIOUS_BINARY" in os.environ:
+    SYSTEM_CLASSES.insert(1, PreviousRpstore)
 SYSTEMS = {system.name: system for system in SYSTEM_CLASSES}
 SERVER_CPU_COUNT = REPLICA_COUNT * CPUS_PER_REPLICA
 CPUS_PER_SYSTEM = SERVER_CPU_COUNT + 4
@@ -100,7 +103,8 @@ def format_number(value: float) -> str:
 
 
 def format_ratio(figures: FiguresBySystem, key: str) -> str:
-    peer_values = [values[key] for name, values in figures.items() if name != Rpstore.name]
+    peer_values = [values[key] for name, values in figures.items()
+                   if not issubclass(SYSTEMS[name], Rpstore)]
     if Rpstore.name not in figures or not peer_values or key.endswith("_writers"):
         return ""
     value = figures[Rpstore.name][key]

@@ -1,5 +1,6 @@
 """The interface of a measured database, and its implementation for rpstore."""
 
+import os
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
@@ -83,12 +84,16 @@ class Rpstore(System):
     writer_counts = {1: [3000, 5000], 100: [16, 32]}
     batches_per_writer = 16
 
+    def get_program_path(self) -> Path:
+        return get_binary_path()
+
     def start(self) -> None:
         cluster = self.enter_context(Cluster(
             self.resources.directory, REPLICA_COUNT, node_cpus=self.resources.replica_cpus,
-            server_options=["--memory-limit", f"{CACHE_GIB}GiB"]))
+            server_options=["--memory-limit", f"{CACHE_GIB}GiB"],
+            binary_path=self.get_program_path()))
         self.replicas = [node.get_process() for node in cluster.nodes]
-        self.bench_command = [get_binary_path(), "bench", "--seeds", cluster.seeds]
+        self.bench_command = [cluster.binary_path, "bench", "--seeds", cluster.seeds]
 
     def finish_preload(self) -> None:
         time.sleep(QUIET_COMPACTION_SECONDS)
@@ -96,3 +101,12 @@ class Rpstore(System):
     def measure_table_bytes(self) -> int:
         directory = self.get_data_directory(0)
         return measure_disk_bytes(directory) - sum(map(measure_disk_bytes, directory.rglob("wal")))
+
+
+class PreviousRpstore(Rpstore):
+    """The servers and the load generator of RPSTORE_PREVIOUS_BINARY."""
+
+    name = "rpstore-previous"
+
+    def get_program_path(self) -> Path:
+        return Path(os.environ["RPSTORE_PREVIOUS_BINARY"]).resolve()
