@@ -8,4 +8,6 @@
 
 **Fix:** A merged group keeps the string, in each column. Keeping one of the two groups whole would not do: each can have the only string of another column.
 
-**Test:** `test_column_stays_text_if_its_strings_are_grouped_with_equal_numbers`.
+The first fix stored the merged cells in a local variable of `Finish`, whose tables point into them. Its small test passed, and the same independent check found the use after free within minutes.
+
+**Tests:** `GroupCounterTest.ColumnStaysTextIfEachStringHasAnEqualNumber`, `test_column_stays_text_if_its_strings_are_grouped_with_equal_numbers`.

@@ -8,7 +8,6 @@
 #include <bit>
 #include <compare>
 #include <cstring>
-#include <deque>
 #include <utility>
 
 #include "base/error.h"
@@ -290,8 +289,7 @@ Result<std::vector<CellTable>> GroupCounter::Finish() {
   groups.reserve(groups.capacity() + total.by_encoded_cells.size());
   for (const auto& [cells, count] : total.by_encoded_cells) groups.push_back({cells, count});
   for (const std::string& chunk : counted_chunks_) AppendCountedGroups(chunk, column_count, groups);
-  std::deque<std::string> merged_cells;
-  SortAndMergeGroups(groups, column_count, merged_cells);
+  SortAndMergeGroups(groups, column_count, merged_cells_);
   std::size_t cell_bytes = 0;
   for (const Group& group : groups) cell_bytes += group.encoded_cells.size();
   if (Status status = CheckLimits(groups.size(), cell_bytes); !status.ok())

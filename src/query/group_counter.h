@@ -62,6 +62,7 @@ class GroupCounter {
   std::array<Counts, kMaxParallelWorkers> counts_;
   // For each chunk of counted records, the weight and then the encoded cells of each row.
   std::deque<std::string> counted_chunks_;
+  std::deque<std::string> merged_cells_;  // Of the groups that Finish has merged.
 };
 
 }  // namespace rpstore::query

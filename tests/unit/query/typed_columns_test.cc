@@ -235,6 +235,19 @@ TEST(GroupCounterTest, NumbersCompareAsNumbersUnlessTheColumnHasText) {
               ElementsAre(" 1", "10 1", "9 2"));
 }
 
+TEST(GroupCounterTest, ColumnStaysTextIfEachStringHasAnEqualNumber) {
+  Names members, rows;
+  for (int number = 0; number < 2000; ++number) {
+    members.push_back(fmt::format("{}", number));
+    members.push_back(fmt::format(R"("{}")", number));
+    rows.push_back(fmt::format("{} 2", number));
+  }
+  std::ranges::sort(rows);
+  members.emplace_back("999.0");
+  rows.emplace_back("999.0 1");
+  EXPECT_EQ(FormatRows(*CountGroups(MakeMemberRecords(members), {"x"})), rows);
+}
+
 TEST(GroupCounterTest, IntervalsFollowTheClockOfTheZone) {
   const auto count_times = [](const Names& times, std::chrono::microseconds interval,
                               const std::string& zone) {
