@@ -65,3 +65,62 @@ Three faults were found and fixed:
 `test_second_replaced_disk_joins_after_the_command_that_status_names` failed once at a load average of about 100, and passed 13 further runs. It ended right after `node remove --dead`, during a leadership transfer. Its message was not kept, so the cause is unknown.
 
 **Not run:** an upgrade from the package of 0.6.0, separate machines, a reboot of the kernel, the dashboard in a browser behind nginx, nginx with TLS, and damage in a spread range.
+
+## Reproduction scripts
+
+The 133 scripts that first showed the reported bugs ran on the release packages of 7c21bbf1, six at a time, on 32 cores with a load average of 100 to 220. 116 passed, and none showed a lost write or a wrong answer.
+Some of those cover only the fixed part of an open bug, such as `k1-dead-nodes-revive-group` and `k9-second-init-on-wiped-seeds`. `k30-interrupted-snapshot` passed here, and showed its known remainder on an earlier build.
+
+Three show known issues:
+
+- `python-call-ignores-sigint`.
+- [absolute-url-request-refused](bugs/absolute-url-request-refused.md), which had not been listed.
+- `k17-silent-zone-fails-inserts`. Its 36 nodes need idle CPUs: at a load average near 100, 0.6.0 and the control without a fault failed thousands of requests too.
+  At 40 and 61, an earlier build failed 1 and 4 of 123,000 inserts, and 153 and 1 of 12,400 scans. The known issue names no scans, and no control ran at that load.
+
+Eleven have a set-up or an expectation that a deliberate change has outdated. Each passed once with this adaptation:
+
+| Bug | Change | Adaptation |
+|---|---|---|
+| `k2-dead-nodes-keep-acknowledging` | `node remove --dead` refuses nodes that it reaches | Run it behind the partition, wait 33 s longer, and accept an error for a read |
+| `k5-missing-wal-at-upgrade`, `k5-missing-group-at-upgrade` | A rebooted directory of 0.4.0 is refused | Create `rebuild-inventory` once the files are back |
+| `recovery-skips-group-with-departed-voters` | A recovered range waits for the dead nodes' leases | Wait 33 s longer |
+| `paused-repair-creates-second-owner` | So does `repair`. A plain removal is refused while keys have no owner | The same, and `--accept-data-loss` |
+| `old-disk-repeats-forced-recovery` | A sole survivor that restarts needs the command again | Repeat it, as `status` says |
+| `stale-replica-revives-group` | Its minority has no lease. Each of its removals times out, and so does the script | `--no-membership-lease`. It took 36 minutes, on an earlier build only |
+| `zone-outage-blocks-spread` | The cluster file refuses a second `init` at the same addresses | `RPSTORE_CLUSTER_FILE=none` |
+| `route-order` | The order stays, and is documented | Select a `RouteInterval` |
+| `erased-value-stays-in-log` | Only `compact` wipes values | Run it |
+| `reverse-paging-repeats-records` | The manual's page has moved, and pages have `next` | Follow `next` |
+
+Three did not reach their set-up on the overloaded machine, and had passed unchanged on an earlier build:
+
+| Bug | Set-up failure | Repetition |
+|---|---|---|
+| `removed-learner-becomes-voter` | Twice, a new node was not up after 0.5 s | Passed when it waited for the node |
+| `damaged-snapshot-evicts-intact-replica` | The chosen segment was too short, or `status` had no busy range yet | With longer waits, 2 of 3 runs reached the fault, and passed |
+| `unavailable-range-broadcasts` | Its `bench` exceeded 120 s | Not repeated |
+
+## Released formats
+
+The programs of 2de3c04 (0.4.0), 095b997 (0.5.0) and f933009 (0.6.0) each wrote the directories of five nodes with two threads: 329 to 406 buckets in 20 groups, and about 500 segment files.
+The data had overwrites, erasures, range erasures, binary keys of up to 1 KiB, and values from empty to 1 MiB. After a backup and about 5,000 more mutations, all nodes were killed at once.
+Each release ran twice, the second time with the runtime directories deleted as in a reboot; 0.4.0 then got `--rebuild-inventory`. The packaged program of 7c21bbf1 passed all six runs:
+
+| Step | Result |
+|---|---|
+| First start, and again after `upgrade finalize` | About 168,700 records equalled the acknowledged ones, key by key and byte for byte. `verify` passed |
+| More writes, `compact --all`, a kill and a restart | The same comparison, and `verify`, passed |
+| The old backup, verified and restored into a new cluster | About 175,900 records equalled those at the time of the backup |
+
+The upgrade replaced five nodes of 0.6.0 one at a time, after `safe-to-stop`, and then finalized. The clients were of 0.6.0: `bench` at 2,000 inserts/s and 40 scans/s, `bench mixed`, and new command-line processes.
+
+| New program | Load average | Failed of 200,000 inserts |
+|---|---|---|
+| 8dc7ae1d | About 35 | 0, and no other request |
+| 7c21bbf1, three runs | 100 to 220, with half of the CPU time stolen | 476, 626 and 5,405 |
+| Control beside the third: 0.6.0 restarted as 0.6.0 | The same | 2,074 |
+
+No run lost a record or gave a wrong answer. **These runs do not show that the upgrade to 7c21bbf1 fails no request:** the machine was too overloaded, as the control shows.
+
+**Not run:** TLS, a real power loss, a rollback, and the Python client of 0.6.0.
