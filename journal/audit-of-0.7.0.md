@@ -124,3 +124,57 @@ The upgrade replaced five nodes of 0.6.0 one at a time, after `safe-to-stop`, an
 No run lost a record or gave a wrong answer. **These runs do not show that the upgrade to 7c21bbf1 fails no request:** the machine was too overloaded, as the control shows.
 
 **Not run:** TLS, a real power loss, a rollback, and the Python client of 0.6.0.
+
+## Histories
+
+Clients recorded every request and reply while real nodes failed: the C++ library (long-lived, new, idle, with short timeouts and with minimal limits), HTTP and the command line.
+The recorder and the checker share no code with `tests/audit` or `rpstore check`. Each value names its write, and its JSON members follow from that name, so the checker evaluates filters and groups itself.
+
+| [Guarantees](../docs/reference/guarantees.md) | Check |
+|---|---|
+| 1 to 10, 20 and 23, which include the five promises of the brief | Each read against the writes of each key: no missing, stale, refused, erased, repeated or unordered record, and no undocumented status |
+| 2, with filters and columns | A key may be omitted only if a value that fails the filter can have been current. Every cell must be right |
+| 2, with groups | Each count lies between the keys that must and those that may belong to its group |
+| 3, 8 and 23, with blocks | Batches of up to 15,500 sorted records and imports race for each new range and overlap older ones |
+| 17 and 18 | Reads may be wrong only in the listed ranges, and only until the salvaged copies are merged. Writers pause for that time |
+| 19 | Both releases' libraries and command lines run while nodes change their release in both directions, and through `upgrade finalize` |
+| 26 | No put of unknown outcome is read after a write that began once it had returned |
+| 28 | The copies of three followers, one of them in three shards, are checked as scans made during their windows |
+
+Each of 18 edits of a correct history, such as a count that is one too high or a loss outside the listed ranges, was reported, and so were the 11 edits for the earlier rules.
+Without the listed ranges, the checker also reported the real losses of three forced recoveries.
+
+### Runs on 7c21bbf1
+
+An operation is one read or one mutation. Single faults are kills, stops, pauses, reboots, and cuts in one or both directions, of a node or some of its links.
+
+| Nodes | Faults and load | Operations | Faults |
+|---|---|---|---|
+| 5, TLS | From 0.6.0: 21 changes of release, 8 of them back, single faults, and `upgrade finalize`. No request failed, except HTTP to the affected node, those with a short timeout and those that need 0.7.0 | 461,227 | 36 |
+| 5, TLS | Single faults, large batches, and 2,500 inserts a second through relays | 974,390 | 35 |
+| 40, TLS | Single faults, 80 groups, 2,952 handoffs, and 20 cold clients every 4 s | 151,358 | 15 |
+| 7, TLS | Five reboots of all nodes, of which two or three stayed off, with `node confirm-disks`. Only groups with two absent voters still waited | 173,456 | 16 |
+| 6, two threads each | Also pairs, all nodes, halves, empty disks and a drain, with 1,368 handoffs | 217,481 | 19 |
+| 6 with TLS, 7 and 7 | Loss of two replicas whose third was cut off, a forced recovery, `salvage` and the merge. One also needed `repair` | 549,453 | 30 |
+
+None had a violation, and `verify` passed after each. The answers include 8,927 filtered or reduced scans, 8,352 column queries, 9,379 grouped queries (1,896 with exact bounds), 2,672 copies of followers, and 1.5 million records of batches and imports.
+Two further recoveries were not checked, since the script read all keys too early or too slowly and ended; both were repeated with their seeds.
+
+Nine runs on ae863cf3, 52e5b88a and 6a92f5e5 had 2.8 million operations and 136 faults, and spread ranges in two of them. Their only violations were 29 results of the first bug below.
+
+### Findings
+
+A second program compared Python's groups and columns with a model, on up to 90,000 records with overwrites, erasures, irregular JSON, damaged keys, hour boundaries and a paused replica.
+
+- **[merged-groups-read-as-numbers](bugs/merged-groups-read-as-numbers.md)** was already in 8dc7ae1d.
+- **Its first fix, in 7c21bbf1, read freed memory:** the result pointed into a local buffer, so merged groups could have arbitrary cells. The histories missed that; the model found it in both of its runs.
+  8cc614f7 fixes it, and changes no other code. There, 480 queries with the same two seeds equalled the model, and a history of 117,589 operations and 10 faults had no violation.
+- Numbers whose exponents have over 15 digits are not ordered exactly, as `decimal_number.h` says.
+
+**Changed tests since 8dc7ae1d:** none is less strict, and no fault test has another limit, timing or seed. The simulator runs the same seeds, now as one test each.
+`OnlySendersOfLargeBatchesShrinkTheBatchesOfOthers` replaces the test of the previous rule for relay windows. The fleet model now charges for acknowledgments, the backup fuzzer adds a full run, and the fleet benchmark's test adds a command.
+The ASan tests are built with Clang at `-O2`.
+
+**Not covered:** guarantees 11 to 13, 15, 16, 21, 25 and 27; the loss of unsynced data, since a reboot only deleted the runtime directory; old disks and skewed clocks; writes during a salvage merge; and forced recovery or `confirm-disks` in a mixed cluster.
+Guarantees 14 and 24 were not judged: the machine had three to five runnable threads for each core. With 600 TLS clients on one I/O thread, 34,885 mutations [returned late](bugs/k20-saturated-client-returns-late.md); 10 did in all other runs.
+The client's choice of a neighbor relay has no metric, so the run on 40 nodes shows only that its conditions held and that 43,920 writes were relayed.
