@@ -10,6 +10,7 @@ from harness import Cluster
 from harness.script import create_run_directory, make_parser
 
 SEARCH_SECONDS = 8
+MAX_OFFERED_RECORDS = 10_000_000  # The load generator fails after so many failed inserts.
 
 
 def parse_options() -> argparse.Namespace:
@@ -21,7 +22,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--batch", type=int, default=1, help="records per request")
     parser.add_argument("--writers", type=int, default=2000, help="clients that share the rate")
     parser.add_argument("--threads", type=int, default=6, help="I/O threads of the writers")
-    parser.add_argument("--seconds", type=int, default=20, help="time under overload")
+    parser.add_argument("--seconds", type=int, default=20, help="longest time under overload")
     return parser.parse_args()
 
 
@@ -57,7 +58,9 @@ def measure_overload(options: argparse.Namespace, directory: Path) -> None:
         while rate < 2 * capacity:
             rate *= 2
             capacity = max(capacity, offer_load(cluster, load, rate, SEARCH_SECONDS))
-        offer_load(cluster, load, options.factor * capacity, options.seconds)
+        overload_rate = options.factor * capacity
+        offer_load(cluster, load, overload_rate,
+                   max(2, min(options.seconds, int(MAX_OFFERED_RECORDS / overload_rate))))
 
 
 if __name__ == "__main__":
