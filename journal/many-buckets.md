@@ -43,7 +43,20 @@ That was found by reading, and its gain is not measured.
 | The same with `--threads 4` | 17% while compacting | 0 | 2.4 / 49 to 58 | |
 
 The load on three nodes now takes 12.5 s, but the preload began to send finished blocks meanwhile, so that gain has two causes.
-[Performance](../docs/performance.md#400000-buckets) has the other final figures.
+
+## Final figures
+
+0.7.0, buckets of 4 KiB, one run each on a shared machine: `bench/many_buckets.py --nodes N --threads T`. The traffic is 2,000 inserts and 200 small scans a second.
+
+| Times in ms | 24 nodes | 3 nodes, 4 loops | 3 nodes, 1 loop |
+|---|---|---|---|
+| First scan of 1,000 new clients after a restart of all nodes, p50 / p99 | 2.8 / 12 | 2.4 / 13 | 2.0 / 15 to 92 |
+| First scan after 2,000 missed splits, p50 / p99 | 3.6 / 114 | | |
+| Traffic: scan p99; insert p99 | 21; 72 | 58; 169 | 183; 405 |
+| `status`; `verify`; a restart | 30; 8,500; not measured | 130; 11,500; 8,200 | 150; 13,600; 8,300 |
+| A node without requests: share of a core; resident memory | 4%; 280 MiB | 17%; 1.8 GiB | 3 to 11%; 1.3 GiB |
+
+A client that scans all of the file takes 14 MiB.
 
 ## Wrong guesses
 

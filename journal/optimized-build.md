@@ -40,3 +40,5 @@ At 94e7655c the three builds therefore ran at the same time on the same cores, t
 
 The optimization gains about 7%, less than the prototype, and little more than the release build has lost since 0.6.0.
 In the third batched run, the optimized build had 161 failed inserts and a p99 of 4.1 s, against about 1 s for the other two. The cause was not examined.
+
+At 8dc7ae1d, [the medians](results-of-0.7.0.md#cost-of-a-record) gained 11% for the servers of unbatched inserts, 9% for their client, and 14% for batches.

@@ -154,3 +154,25 @@ nine cores of the nodes were never idle, and the generator mostly was. The growt
 At 07ab5e1, with 32 KiB buckets and 20,000 inserts/s:
 The 600 nodes used 20 of their 24 cores on average, and were saturated from second 125 to 290. The cause is not known. At e531b30 the same load took 18
 cores and failed no request, with a p99 of 38 ms for inserts and 16 to 87 ms for scans.
+
+## Beyond these sizes
+
+This table is arithmetic, not measurement. It assumes 32 MiB buckets that are 60% full, 80 entries per
+index page, three holders per page, and the 2 KiB per node and 0.4 KiB per page bound [measured with 0.4.0](one-machine-results.md#cost-per-node).
+
+| Per node | 600 nodes, 8 TB | 1,000 nodes, 8 TB | 10,000 nodes, 800 TB |
+|---|---|---|---|
+| Groups; gossip neighbors | 6; 4 | 6; 4 | 6; 4 |
+| Bucket replicas, and likewise index entries | 2,000 | 1,200 | 12,000 |
+| Page bounds in gossip | 5,000 | 5,000 | 500,000 |
+| Gossip memory | 3 MiB | 4 MiB | 215 MiB |
+| Table that a starting node fetches | 0.5 MB | 0.7 MB | 34 MB |
+| Data, uncompressed | 40 GB | 24 GB | 240 GB |
+
+What breaks first, in order:
+
+1. **Page bounds.** Every node holds all of them, so their cost follows the total data, not the data per
+   node. At 800 TB, raise `bucket-capacity` to 256 MiB, which divides them by eight.
+2. **Load samples.** A node receives about 260 a second, so at 10,000 nodes a sample is minutes old.
+   Moves stay useful, because targets check offers against current figures, but more offers are refused.
+3. **`init`, `status` and the broadcast fallback** each reach every node.
