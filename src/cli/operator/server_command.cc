@@ -8,7 +8,6 @@
 #include <atomic>
 #include <cstdlib>
 #include <thread>
-#include <tuple>
 #include <utility>
 
 #include "base/error.h"
@@ -131,6 +130,15 @@ void ExitIfSuspended(const NodeContext& context) {
   std::_Exit(kInvalidArgumentExitStatus);
 }
 
+// A worker may still be writing a state file there, and each file that it creates or renames can
+// fail one attempt. It starts no further write, since its loop does not run.
+void RemoveUnusedLoopDirectory(const std::string& path) {
+  constexpr int kMaxAttempts = 10;
+  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    if (GetPosixFileSystem().Remove(path).ok()) return;
+  }
+}
+
 class ServerProcess {
  public:
   explicit ServerProcess(std::uint64_t memory_limit_bytes)
@@ -139,9 +147,7 @@ class ServerProcess {
   Status Start(const ServerFlags& flags) {
     if (Status status = StartServices(flags); !status.ok()) {
       // No loop has run, so they hold no replica. They would forbid the previous --threads.
-      for (const std::string& path : new_loop_directories_) {
-        std::ignore = GetPosixFileSystem().Remove(path);
-      }
+      for (const std::string& path : new_loop_directories_) RemoveUnusedLoopDirectory(path);
       return status;
     }
     for (std::size_t index = 1; index < nodes_.size(); ++index) {
