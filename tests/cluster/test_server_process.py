@@ -126,7 +126,8 @@ def test_malformed_input_closes_only_its_connection(cluster: Cluster) -> None:
         with open_socket(node) as connection, suppress(ConnectionResetError):
             connection.sendall(payload)
             connection.makefile("rb").read()
-        assert expected_message in node.get_process().read_log()
+        wait_until(lambda: expected_message in node.get_process().read_log(),
+                   f"the log has {expected_message!r}")
     cluster.run_command("put", "key", "value", "--seeds", node.address)
 
 
