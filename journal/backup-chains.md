@@ -62,7 +62,7 @@ Their restores took 12.0 s and 193 MiB, 13.9 s, and 14.9 s and 387 MiB. The comp
 | Size of that increment | 0.25 times its keys and values | The same |
 
 Nodes skip the blocks of other shards' routes, but a block with several routes goes to every shard. With 1,000 routes, 16 shards fetched 1.5 times the data in the full backup, and 8 times in the increment.
-One route is never divided. Scaling over more machines has not been measured.
+One route is never divided. [The fleet](fleet-of-0.7.0.md#sharded-backups) has the scaling over more machines.
 
 ## S3
 

@@ -45,7 +45,7 @@ Question: on those 200 servers, most failed inserts were refused by the relays o
 
 Question 3, on the frozen code: `whole-load` with a power loss, and then the variant `whole-fleet` of `real-size`, on 600 servers or the most that are available.
 
-More than 500 machines were again refused, so 408 servers ran 7c21bbf1 with TLS. The release differs from it only in the lifetime of one buffer of `--group-by`.
+More than 500 machines were again refused, so 408 servers ran 7c21bbf1 with TLS. The release differs from it only in the lifetime of one buffer of `--group-by`, and in the clean-up after a failed start.
 Of 92 client machines, the 17 fastest in a measurement before the run were dispatchers, 69 writers, and the six slowest were left out. Times are in ms.
 
 | | `any-route` | `depots` |
@@ -98,3 +98,24 @@ On two servers, the benchmark's own `locate` before the crash exceeded its 2 s. 
 Twenty seconds after the eight had returned, `status` showed no problem. At least one kept a `superseded` copy. 13,778 inserts and 360 scans failed meanwhile.
 
 No answer was wrong in 1.8 billion records or in 20,304 operations of the recorded histories. The read-back found all 160 million records, and the replicas of all 816 groups agreed.
+
+## The real size on 408 servers
+
+The same machines then loaded **27.9 billion records in 501 s,** which is 205 million on each server, and repeated 273,963 refused ones. That made 324,000 buckets. Each server had a file system of 21 GiB, and used at most 12 GiB of it and 967 MiB of memory.
+The `depots` load began 5 minutes later, with retention at the insert rate, and half of the scans on cold history.
+
+| Times in ms | In memory (above) | Real size |
+|---|---|---|
+| Steady load: failed requests | 0 | 0 |
+| Scan p50 | 6 / 8 / 22 / 29 | 6 / 9 / 22 / 31 |
+| Scan p99; the probe's | 51 / 62 / 123 / 156; 25 and 78 | 49 / 54 / 83 / 95; 13 and 42 |
+| Insert p50; p99 | 39; 183 | 36; 206 |
+| Forwarded scans; handoffs | 0.32%; 115 in 50 s | 6%; 967 in 60 s |
+| Look-up and disk time of the slowest 1% of small scans | 1.1; 0.3 | 13; 1.1 |
+| Cold start: failed inserts; scans | 6,701; 65 | **1,267,478; 11,767,** within 35 s |
+
+The hosts were quieter at the real size, as the probe shows, so its lower p99 is no gain. Small scans are 36 ms above the probe instead of 26. No answer was wrong in 519 million scanned records, or in the read-back of 1.3 billion.
+
+**New: at this size, new clients of `depots` overload the servers too.** For its first 15 s, the mean server sent over 2 MB/s of index sections, 15 times its rate half a minute later. It also forwarded 200 to 300 requests a second, and looked up 16 to 70 in the index.
+The median server was 92 to 102% busy from second 5 to 25. The run on 24 servers had a seventeenth of the buckets and of the clients, and did not show this.
+Which of the sections and the forwards costs more was not measured, nor whether it helps to start the clients gradually. A limit on the section bytes that a busy node sends is the first thing to try.
