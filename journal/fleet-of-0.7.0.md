@@ -14,16 +14,16 @@ The smaller cluster also halves the busiest route's rate and the connections of 
 
 ## Sharded backups
 
-`backup.toml` ran once on 48 one-core servers (8dc7ae1d, TLS), under 24,000 inserts and 480 scans a second. Each shard had a four-core writer machine and its local disk as the target. No request failed, and the restore inserted all 245 million records.
+`backup.toml` ran once on 48 one-core servers (8dc7ae1d, TLS), under 24,000 inserts and 480 scans a second. Each shard had a four-core writer machine and its local disk as the target. No request failed, and the restore inserted all 244 million records.
 
 | Shards at once, of 16 | Million records | Seconds: median shard; slowest | Million records/s of a shard: median; range |
 |---|---|---|---|
 | Backup, 1 | 11 | 5.7 | 1.9 |
 | Backup, 4 | 42 | 7.8; 26 | 1.4; 0.3 to 1.8 |
-| Backup, 16 | 245 | 10; 21 | 1.4; 0.4 to 2.3 |
-| Restore, 16, into a new cluster | 245 | 101; 124 | 0.12; 0.09 to 0.28 |
+| Backup, 16 | 244 | 10; 21 | 1.4; 0.4 to 2.3 |
+| Restore, 16, into a new cluster | 244 | 101; 124 | 0.13; 0.09 to 0.28 |
 
-The slowest backup shard ran on a machine that had stalled for 40% of the time before the run. The restore's shards ended together, whatever their size, so the cluster limited it.
+The slowest backup shard ran on a machine that had stalled for 40% of the time before the run. The restore's shards took 76 to 124 s although their sizes differ fourfold, so the cluster probably limited it. Insert p99 rose from 103 ms to between 170 and 545 meanwhile.
 
 Two of the four dispatchers lost 16 to 36% of their time to their hosts, and had a p99 of 440 to 840 ms in every period. The other two had these, for all classes together:
 
@@ -32,8 +32,10 @@ Two of the four dispatchers lost 16 to 36% of their time to their hosts, and had
 | Scan p99, ms | 26; 47 | 24; 30 | 88; 86 | 44; 38 | 69; 77 |
 
 **Scaled to 40 billion records on 600 servers,** which is arithmetic: the servers deliver them in 5 minutes, and take them in 27. But a route is never divided among shards, and the workload's busiest has about 8% of the records.
-At the best rate above, its shard needs 23 minutes, so **the 15 minutes are missed** for such a skew. At the 1.4 million records/s of [one unhindered restore](block-loads.md), it needs 38 instead of 30; several `restore` commands can divide a route by time.
-Scans stayed within 1.5 times with one shard for 12 servers, which would copy the other routes in about 11 minutes. With one for three servers, and during the restore, they **did not** (1.8 to 3.4, and 1.6 to 2.0 times). Only the number of shards limits the rate.
+Its shard needs 23 minutes at the best rate above, and 38 at the median, so **the 15 minutes are missed** for such a skew. Its restore needs 39 minutes at the rate of [one unhindered restore](block-loads.md), and 190 at this run's best, **instead of 30.** Several `restore` commands can divide a route by time.
+
+The full backup raised the scan p99 3.2 to 3.7 times over the seconds before it, and the restore 1.6 to 2.0 times, so **both miss 1.5.** With one or four shards, the change was within the noise: such windows had 24 to 47 ms, and one without any command 136.
+Only the number of shards limits the rate.
 
 ## The relays' window
 
@@ -55,9 +57,9 @@ Of 92 client machines, the 17 fastest in a measurement before the run were dispa
 | Insert p50; p99 | 42; 163 | 39; 183 |
 | Cold start: failed inserts; scans | 781,471; 4,710 | 6,701; 65 |
 | Elections; leadership transfers; handoffs | 0; 82; 229 | 2; 158; 115 |
-| Fault: failed inserts; scans | A zone crashes: 30,117; 0 | The busiest route's leader is killed or paused: 0; 0 |
+| Fault: failed inserts; scans | A zone crashes: 30,522; 0 | The busiest route's leader is killed or paused: 0; 0 |
 
-[The previous run](fleet-without-amplification.md#second-run) had other machines. **Nothing here is better than in that run,** so the changes to relays show no gain on 408 servers either.
+[The previous run](fleet-without-amplification.md#second-run) had other machines. **No figure is better than in that run by more than the noise,** so the changes to relays show no gain on 408 servers either.
 On two servers, the benchmark's own `locate` before the crash exceeded its 2 s. The leader was still hit.
 
 | Dispatcher | Steal time, %: `any-route`; `depots` | Scan p99, `any-route` | Probe | Scan p99, `depots` | Probe |
