@@ -39,6 +39,9 @@ The rows that had been reduced were then run at their full size, at load average
 | `restore` of 1.5 million records after three nodes have joined three | Four of four succeed, two of them with 1 MiB buckets | `test_restore_into_a_cluster_that_has_just_grown`, with 300,000 |
 | 40 HTTP scans of an unavailable range | A healthy route takes 3 ms | |
 
+**Open:** the burst's test has since failed twice on a machine with a load average above 130. The second time, 15 of 4,500 small scans failed before their timeout.
+The benchmark records no status, so the suspected cause, an `overloaded` reply with an empty retry budget, is unconfirmed.
+
 Growth alone did not make 0.4.0's `restore` fail here, in three runs at full size. With a timeout of 500 ms it did, so the test uses that; 0.4.0 fails it in two of three runs.
 
 ## What remains
