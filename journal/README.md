@@ -219,6 +219,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [lost-range-blocks-healthy-writes](bugs/lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
 - [missed-retirement-stops-recovered-group](bugs/missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
 - [observer-repeats-repaired-rollback](bugs/observer-repeats-repaired-rollback.md): `node confirm-disks` refuses a replica that has caught up after a rollback (open).
+- [partial-cut-outlasts-write](bugs/partial-cut-outlasts-write.md): A write spent its timeout while one node had one-way cuts (open).
 - [plain-dead-needs-flag-after-restart](bugs/plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
 - [python-call-ignores-sigint](bugs/python-call-ignores-sigint.md): Ctrl-C does not end a blocked Python call before its timeout (open).
 - [recovered-group-keeps-old-cutoff](bugs/recovered-group-keeps-old-cutoff.md): A recovered group briefly refuses old keys although retention is none (open).
