@@ -250,6 +250,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [async-locate](bugs/async-locate.md): `AsyncClient.locate` overruns its timeout, and makes `close` skip pending writes.
 - [b11-reboot-needs-flag](bugs/b11-reboot-needs-flag.md): Two pages disagreed on the command after a reboot with one member lost.
 - [backup-counts-other-files](bugs/backup-counts-other-files.md): A backup that was copied with macOS could not be restored.
+- [backup-fails-with-first-node](bugs/backup-fails-with-first-node.md): A backup failed if the node that it asked for the cluster id was killed at that moment (fixed).
 - [backup-resumes-other-cluster](bugs/backup-resumes-other-cluster.md): `backup` continued the incomplete backup of another cluster.
 - [backup-url-is-local-path](bugs/backup-url-is-local-path.md): A backup to a URL went to a local directory (fixed).
 - [bad-disk-condemns-peers](bugs/bad-disk-condemns-peers.md): One disk that returned wrong bytes made both intact replicas count as damaged.

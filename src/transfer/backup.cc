@@ -31,7 +31,10 @@ Timestamp GetCurrentTime() {
 }
 
 Result<std::string> FetchClusterId(Client& client) {
-  const Result<std::string> reply = client.Administer("ping", "{}");
+  Result<std::string> reply = client.Administer("ping", "{}");
+  // Administer sends a command to one node, which may fail after it was chosen.
+  if (!reply && reply.error().code() == StatusCode::kUnavailable)
+    reply = client.Administer("ping", "{}");
   if (!reply) return MakeError(reply.error());
   nlohmann::json result = nlohmann::json::parse(*reply, nullptr, /*allow_exceptions=*/false);
   if (result.is_object() && result["cluster_id"].is_string()) {
