@@ -5,7 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-commit=f933009398099ed63f66d96a0f11b76cef186d5c # 0.6.0
+commit=ecc7b22a5419671e054d0ab916e396c10c6e79d3 # 0.7.0
 directory=build/previous-release
 stamp_path=$directory/commit
 
@@ -21,8 +21,7 @@ fi
 rm -rf "$directory"
 mkdir -p "$directory/source"
 git archive "$commit" | tar --extract --directory "$directory/source"
-cmake -S "$directory/source" --preset release -DRPSTORE_TESTS=OFF --log-level=WARNING \
-  -DCMAKE_PROJECT_INCLUDE="$PWD/cmake/PreviousRelease.cmake" >/dev/null
+cmake -S "$directory/source" --preset release -DRPSTORE_TESTS=OFF --log-level=WARNING >/dev/null
 cmake --build "$directory/source/build/release" --parallel "${JOBS:-$(nproc)}" --target rpstore \
   -- --quiet
 mv "$directory/source/build/release/rpstore" "$directory/rpstore"

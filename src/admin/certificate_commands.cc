@@ -29,7 +29,8 @@ json DescribeRevocation(const std::string& certificate_id, const std::string& te
 Status CheckMayRevoke(const Invocation& invocation, const std::string& certificate_id,
                       std::optional<Role> role, const std::string& name) {
   const Membership& membership = invocation.context.membership;
-  RP_RETURN_IF_ERROR(CheckUpgradeFinalized(membership.version_gate().version(), "`cert revoke`"));
+  RP_RETURN_IF_ERROR(CheckUpgradeFinalized(membership.version_gate().version(),
+                                           ClusterVersion::kRelease07, "`cert revoke`"));
   if (!invocation.context.runtime.network().UsesTls())
     return {StatusCode::kInvalidArgument, "the cluster does not use TLS"};
   if (!IsCertificateId(certificate_id) || !role || name.size() > kMaxNameBytes) {

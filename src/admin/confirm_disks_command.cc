@@ -174,8 +174,9 @@ class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
 
 // The verification records of a finalized cluster keep an older run of a voter from counting again.
 void RunNodeConfirmDisks(const InvocationPointer& invocation) {
-  const Status status = CheckUpgradeFinalized(
-      invocation->context.membership.version_gate().version(), "`node confirm-disks`");
+  const Status status =
+      CheckUpgradeFinalized(invocation->context.membership.version_gate().version(),
+                            ClusterVersion::kRelease07, "`node confirm-disks`");
   if (!status.ok()) return invocation->reply(MakeError(status));
   std::make_shared<DiskConfirmation>(invocation)->StartRound();
 }

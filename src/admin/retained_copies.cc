@@ -62,7 +62,7 @@ CollectionOptions MakeListingOptions() {
 std::set<std::string> ListPreviousReleaseHosts(const ClusterReport& cluster) {
   std::set<std::string> hosts;
   for (const auto& [node, report] : cluster.reports) {
-    if (ClusterVersion{report.supported_cluster_version()} < kLatestClusterVersion) {
+    if (ClusterVersion{report.supported_cluster_version()} < ClusterVersion::kRelease07) {
       hosts.emplace(GetHostAddress(cluster.nodes.at(node).peer.address));
     }
   }

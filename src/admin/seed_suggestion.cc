@@ -13,7 +13,9 @@ namespace rpstore::admin {
 
 void AddSuggestedSeeds(const Membership& membership, nlohmann::json& reply) {
   constexpr std::size_t kSeedCount = 3;
-  if (membership.cluster_id() == ClusterId{} || !membership.version_gate().IsFinalized()) return;
+  if (membership.cluster_id() == ClusterId{} ||
+      !membership.version_gate().IsEnabled(ClusterVersion::kRelease07))
+    return;
   // The join addresses come first, since the operator expects those to last.
   const std::vector<std::string> join_addresses = membership.GetJoinAddresses();
   std::map<std::pair<bool, std::string>, std::string> zones;

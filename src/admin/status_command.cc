@@ -136,7 +136,7 @@ void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, 
   }
   host["version"] = report.version();
   host["can_roll_back"] = host.value("can_roll_back", true) &&
-                          report.upgrade_stage() == ToInteger(UpgradeStage::kReversible);
+                          ClusterVersion{report.required_cluster_version()} < kLatestClusterVersion;
   host["disk_available_bytes"] = report.disk_available_bytes();
 }
 
@@ -254,7 +254,7 @@ json DescribeCluster(const Membership& membership, const ClusterReport& cluster)
   json status = {{"initialized", membership.cluster_id() != ClusterId{}},
                  {"cluster_id", FormatHexId(membership.cluster_id())},
                  {"cluster_version", GetClusterVersionName(membership.version_gate().version())},
-                 {"upgrade_finalized", membership.version_gate().IsFinalized()},
+                 {"upgrade_finalized", membership.version_gate().IsEnabled(kLatestClusterVersion)},
                  {"index_pages", membership.page_bounds().size()},
                  {"index_page_holders", PageDirectory(membership).GetHolderCount()},
                  {"settings", membership.settings().ListValues()},

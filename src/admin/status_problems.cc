@@ -55,7 +55,7 @@ void AddOutages(const json& status, json& problems) {
   const std::size_t confirmable_count = absl::c_count_if(
       status.at("group_details"),
       [](const json& group) { return group.value("needs_disk_confirmation", false); });
-  if (confirmable_count > 0 && status.at("upgrade_finalized") == true) {
+  if (confirmable_count > 0 && status.at("cluster_version") != "0.6") {
     problems += MakeProblem(
         "critical", "disks_unconfirmed",
         fmt::format("After a reboot, {} for machines that do not answer. Start those if you can. "

@@ -17,7 +17,8 @@ constexpr Duration kPollInterval = 200ms;
 constexpr Duration kMinRemainingTime = 2s;
 
 void ReplyWithFailure(Invocation& invocation, const std::string& cause) {
-  const bool is_published = invocation.context.membership.version_gate().IsFinalized();
+  const bool is_published =
+      invocation.context.membership.version_gate().IsEnabled(kLatestClusterVersion);
   const char* outcome = is_published ? "the cluster version is published, but not confirmed"
                         : invocation.has_mutated
                             ? "the upgrade is not finalized, and some nodes may no longer go back"
@@ -59,6 +60,7 @@ void RequestStage(const InvocationPointer& invocation, UpgradeStage requested_st
   }
   wire::NodeReportRequest request;
   request.set_upgrade_stage(ToInteger(requested_stage));
+  request.set_upgrade_version(ToInteger(kLatestClusterVersion));
   CollectClusterReport(invocation->context,
                        [invocation, requested_stage](const ClusterReportPointer& cluster) {
                          HandleReport(invocation, requested_stage, *cluster);

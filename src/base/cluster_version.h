@@ -10,9 +10,11 @@ namespace rpstore {
 enum class ClusterVersion : std::uint32_t {
   kRelease06 = 0,  // 0.6.0 sends no version.
   kRelease07 = 1,
+  kRelease08 = 2,
 };
 
-constexpr ClusterVersion kLatestClusterVersion = ClusterVersion::kRelease07;
+constexpr ClusterVersion kPreviousClusterVersion = ClusterVersion::kRelease07;
+constexpr ClusterVersion kLatestClusterVersion = ClusterVersion::kRelease08;
 
 // The cluster version that `rpstore upgrade finalize` has published, as one node knows it. It only
 // rises, and nodes learn of a rise at different times, so every node must accept the formats of
@@ -22,8 +24,8 @@ class VersionGate {
   explicit VersionGate(ClusterVersion version = kLatestClusterVersion) : version_(version) {}
 
   ClusterVersion version() const { return version_.load(std::memory_order_acquire); }
-  // While this is false, the node writes and sends nothing that the previous release would misread.
-  bool IsFinalized() const { return version() >= kLatestClusterVersion; }
+  // Returns whether the node may write and send the formats that `required` introduced.
+  bool IsEnabled(ClusterVersion required) const { return version() >= required; }
 
   // Does nothing unless `version` is higher than the current one.
   void RaiseVersion(ClusterVersion version) {

@@ -33,7 +33,8 @@ void WindowGate::PinWindow(std::vector<KeyRange> intervals, const BarrierOptions
                            const wire::WindowRequest& window, ReadGate::Done done) {
   const ClusterVersion version =
       std::max(state_.cluster_version, host_.membership.version_gate().version());
-  if (Status status = CheckUpgradeFinalized(version, "reading changes"); !status.ok()) {
+  if (Status status = CheckUpgradeFinalized(version, ClusterVersion::kRelease07, "reading changes");
+      !status.ok()) {
     return host_.DeferCallback(std::move(done), MakeError(std::move(status)));
   }
   const TimePoint now = host_.runtime.Now();

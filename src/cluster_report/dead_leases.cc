@@ -46,7 +46,7 @@ void DescribeLease(const NodeContext& context, const wire::NodeReportRequest& re
     }
   }
   // Compatibility with 0.6.0: no node needs a lease yet, so a recovery waits for none.
-  if (!context.membership.version_gate().IsFinalized()) return;
+  if (!context.membership.version_gate().IsEnabled(ClusterVersion::kRelease07)) return;
   report.set_dead_lease_time_ms(
       std::chrono::ceil<std::chrono::milliseconds>(context.lease.GetDeadLeaseTime()).count());
   // A node without a cluster id grants nothing, and may refuse the gossip of the cluster.

@@ -163,7 +163,10 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
   wire::NodeReport report;
   report.set_version(RPSTORE_VERSION);
   report.set_supported_cluster_version(ToInteger(self.supported_version));
-  report.set_upgrade_stage(ToInteger(context.directory.upgrade_stage()));
+  const UpgradeState& upgrade = context.directory.upgrade_state();
+  report.set_required_cluster_version(ToInteger(upgrade.required));
+  report.set_published_cluster_version(ToInteger(upgrade.published));
+  report.set_upgrade_stage(ToInteger(upgrade.GetStage(ClusterVersion::kRelease07)));
   report.set_upgrade_error(context.directory.upgrade_status().message());
   report.set_has_no_cluster_id(context.membership.cluster_id() == ClusterId{});
   report.set_active(self.mode == NodeMode::kActive);
@@ -244,16 +247,17 @@ void StartHash(const NodeContext& context, const wire::NodeReportRequest& reques
 }
 
 // A node that has not joined may be meant for another cluster.
-void RaiseUpgradeStage(const NodeContext& context, std::uint32_t stage) {
+void RaiseUpgradeStage(const NodeContext& context, const wire::NodeReportRequest& request) {
   Membership& membership = context.membership;
-  if (membership.cluster_id() == ClusterId{} ||
-      membership.self().supported_version < kLatestClusterVersion) {
+  const ClusterVersion version =
+      std::max(ClusterVersion{request.upgrade_version()}, ClusterVersion::kRelease07);
+  if (membership.cluster_id() == ClusterId{} || membership.self().supported_version < version) {
     return;
   }
-  if (stage == ToInteger(UpgradeStage::kPrepared)) {
-    context.directory.RaiseUpgradeStage(UpgradeStage::kPrepared);
-  } else if (stage == ToInteger(UpgradeStage::kFinalized)) {
-    membership.PublishClusterVersion(kLatestClusterVersion);
+  if (request.upgrade_stage() == ToInteger(UpgradeStage::kPrepared)) {
+    context.directory.RaiseUpgradeStage(version, UpgradeStage::kPrepared);
+  } else if (request.upgrade_stage() == ToInteger(UpgradeStage::kFinalized)) {
+    membership.PublishClusterVersion(version);
   }
 }
 
@@ -356,7 +360,7 @@ void RegisterNodeReportHandler(const NodeContext& context) {
     if (request.relay_to() != 0) {
       return RelayReportRequest(context, std::move(request), incoming.reply_token);
     }
-    RaiseUpgradeStage(context, request.upgrade_stage());
+    RaiseUpgradeStage(context, request);
     for (const std::string& name : request.deleted_copies())
       context.groups.DeleteRetainedCopy(name);
     if (request.start_hash()) return StartHash(context, request, incoming.reply_token);

@@ -113,7 +113,8 @@ class NodeController final : public Controller {
   // Requires that `replica` has applied the retirement of its group.
   std::uint64_t GetRetiredGeneration(const Replica& replica) const {
     // Compatibility with 0.6.0: it takes the retirement of one generation for an ordinary removal.
-    if (!context_.membership.version_gate().IsFinalized()) return raft::kAllGenerations;
+    if (!context_.membership.version_gate().IsEnabled(ClusterVersion::kRelease07))
+      return raft::kAllGenerations;
     return replica.GetStatus().generation;
   }
 

@@ -111,7 +111,9 @@ class OwnershipConfirmer::Attempt {
   }
 
   // Compatibility with 0.6.0: its followers answer too, and do not invalidate a planned repair.
-  bool MayRetry() const { return context_.membership.version_gate().IsFinalized(); }
+  bool MayRetry() const {
+    return context_.membership.version_gate().IsEnabled(ClusterVersion::kRelease07);
+  }
 
   void ScheduleRetry(GroupId other, const Status& error) {
     PendingGroup& pending = pending_groups_.at(other);

@@ -27,7 +27,7 @@ raft::Options MakeRaftOptions(HostContext& context, GroupId group, bool is_found
       .self = {context.self(), Incarnation{context.runtime.random()()}},
       .verified = (is_founding || has_witness_bit) && !context.unconfirmed_groups.contains(group),
       .verification = context.witness->GetVerification(group),
-      .records_verifications = context.options.version_gate->IsFinalized()};
+      .records_verifications = context.options.version_gate->IsEnabled(ClusterVersion::kRelease07)};
   // Version 0.6.0 has set the bit, or the witness has lost its second file.
   if (has_witness_bit && options.verification.IsEmpty()) {
     options.verification = {raft::kFoundingPosition, options.self.incarnation};
@@ -392,7 +392,8 @@ void RaftReplica::Tick() {
   if (context_.ticks.IsIdle() && context_.tick_count % TickTimer::kIdlePeriodTicks == 0) {
     raft_.SendHeartbeats();
   }
-  if (context_.options.version_gate->IsFinalized()) raft_.EnableVerificationRecords();
+  if (context_.options.version_gate->IsEnabled(ClusterVersion::kRelease07))
+    raft_.EnableVerificationRecords();
   if (on_founded_) TickFounding();
   TickClosedState();
   TickImpairedState();

@@ -94,7 +94,7 @@ class Api {
     if (!endpoint) return respond(MakeErrorResponse(endpoint.error()));
     // Compatibility with 0.6.0: its leaders would execute the write after the deadline.
     if (request.parameters.contains("deadline")) {
-      const Status status = check_upgrade_("the parameter `deadline`");
+      const Status status = check_upgrade_(ClusterVersion::kRelease07, "the parameter `deadline`");
       if (!status.ok()) return respond(MakeErrorResponse(status));
     }
     const auto handle = (*endpoint)->handle;

@@ -1,5 +1,6 @@
 #include "http/gateway_monitor.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
@@ -59,12 +60,11 @@ Status GatewayMonitor::ProbeCluster() {
   }
   // Compatibility with 0.6.0: its nodes report no cluster version.
   const std::string name = GetStringMember(reply, "cluster_version");
-  const bool is_previous =
-      name.empty() || name == GetClusterVersionName(ClusterVersion::kRelease06);
+  const ClusterVersion version =
+      name.empty() ? ClusterVersion::kRelease06 : ParseClusterVersionName(name);
   const std::lock_guard lock(mutex_);
   revocation_expiry_time_ = start_time + kRevocationListLifetime;
-  if (cluster_version_ != kLatestClusterVersion)
-    cluster_version_ = is_previous ? ClusterVersion::kRelease06 : kLatestClusterVersion;
+  cluster_version_ = std::max(cluster_version_.value_or(version), version);
   return Status::Ok();
 }
 
@@ -73,9 +73,9 @@ Status GatewayMonitor::CheckReadiness() const {
   return readiness_;
 }
 
-Status GatewayMonitor::CheckUpgrade(std::string_view feature) const {
+Status GatewayMonitor::CheckUpgrade(ClusterVersion required, std::string_view feature) const {
   const std::lock_guard lock(mutex_);
-  if (cluster_version_) return CheckUpgradeFinalized(*cluster_version_, feature);
+  if (cluster_version_) return CheckUpgradeFinalized(*cluster_version_, required, feature);
   return {StatusCode::kUnavailable, "the gateway has not learned the cluster version yet"};
 }
 

@@ -23,7 +23,7 @@ class GatewayMonitor final : public ServiceMonitor {
   // Fails unless a node of an initialized cluster has answered the latest probe. An unavailable
   // range is no reason, since it would remove every gateway from the load balancer.
   Status CheckReadiness() const override;
-  Status CheckUpgrade(std::string_view feature) const override;
+  Status CheckUpgrade(ClusterVersion required, std::string_view feature) const override;
   Status CheckRevocationsAreCurrent() const override;
   std::vector<prometheus::MetricFamily> CollectMetrics() const override;
 

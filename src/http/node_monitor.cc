@@ -144,11 +144,11 @@ Status NodeMonitor::CheckReadiness() const {
   return CheckHealth();
 }
 
-Status NodeMonitor::CheckUpgrade(std::string_view feature) const {
+Status NodeMonitor::CheckUpgrade(ClusterVersion required, std::string_view feature) const {
   const Sampler& sampler = samplers_.front();
   const bool has_joined = sampler.initialized;  // The gate rises before this flag is set.
   const Status status =
-      CheckUpgradeFinalized(sampler.context.membership.version_gate().version(), feature);
+      CheckUpgradeFinalized(sampler.context.membership.version_gate().version(), required, feature);
   return status.ok() || has_joined ? status : MakeNotJoinedError();
 }
 

@@ -23,7 +23,7 @@ class NodeMonitor final : public ServiceMonitor {
   // Also fails until the cluster is initialized and every local replica is verified, has caught
   // up and has a leader.
   Status CheckReadiness() const override;
-  Status CheckUpgrade(std::string_view feature) const override;
+  Status CheckUpgrade(ClusterVersion required, std::string_view feature) const override;
   // Each metric has the label "thread", which numbers the event loops.
   std::vector<prometheus::MetricFamily> CollectMetrics() const override;
 

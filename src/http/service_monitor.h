@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "rpstore/status.h"
 
 namespace rpstore {
@@ -20,7 +21,7 @@ class ServiceMonitor {
   // Also fails while a load balancer should prefer other processes.
   virtual Status CheckReadiness() const = 0;
   // Like CheckUpgradeFinalized, but returns kUnavailable while the cluster version is unknown.
-  virtual Status CheckUpgrade(std::string_view feature) const = 0;
+  virtual Status CheckUpgrade(ClusterVersion required, std::string_view feature) const = 0;
   // Returns kUnavailable if this process may have missed the revocation of a certificate.
   virtual Status CheckRevocationsAreCurrent() const { return Status::Ok(); }
   virtual std::vector<prometheus::MetricFamily> CollectMetrics() const = 0;

@@ -85,7 +85,8 @@ std::set<HostId> MembershipLease::LoadHosts() {
 
 // The node once counted the hosts of any older file too, so a failure is not retried.
 void MembershipLease::SaveHosts(const std::set<HostId>& hosts) {
-  if (hosts == saved_hosts_ || !membership_.version_gate().IsFinalized()) return;
+  if (hosts == saved_hosts_ || !membership_.version_gate().IsEnabled(ClusterVersion::kRelease07))
+    return;
   saved_hosts_ = hosts;
   wire::LeaseHosts message;
   for (const HostId host : hosts) message.add_hosts(ToInteger(host));

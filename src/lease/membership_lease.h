@@ -49,7 +49,9 @@ class MembershipLease {
   Duration GetDeadLeaseTime() const;
 
  private:
-  bool IsEnforced() const { return is_enabled_ && membership_.version_gate().IsFinalized(); }
+  bool IsEnforced() const {
+    return is_enabled_ && membership_.version_gate().IsEnabled(ClusterVersion::kRelease07);
+  }
   std::set<HostId> LoadHosts();
   void SaveHosts(const std::set<HostId>& hosts);
   void HandleRenewal(const Incoming& incoming);

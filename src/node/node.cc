@@ -88,7 +88,7 @@ class AssembledNode : public Node {
       if (change == MembershipChange::kSettings) ApplyRevocations();
       if (change != MembershipChange::kClusterVersion) return;
       spdlog::info("the cluster version is {}", GetClusterVersionName(version_gate_->version()));
-      data_directory_.RaiseUpgradeStage(UpgradeStage::kFinalized);
+      data_directory_.RaiseUpgradeStage(version_gate_->version(), UpgradeStage::kFinalized);
     });
     StorageOptions storage_options = options_.storage;
     storage_options.version_gate = version_gate_;
@@ -141,12 +141,12 @@ class AssembledNode : public Node {
 
   // The gate of a node that has not joined is low, since its cluster may be unfinalized.
   Status RestoreClusterVersion() {
-    const UpgradeStage stage = data_directory_.upgrade_stage();
-    if (stage > UpgradeStage::kReversible && options_.supported_version < kLatestClusterVersion) {
+    const UpgradeState& saved = data_directory_.upgrade_state();
+    if (options_.supported_version < saved.required) {
       return MakeStatus(StatusCode::kInvalidArgument, "{} needs release {}",
-                        options_.data_directory, GetClusterVersionName(kLatestClusterVersion));
+                        options_.data_directory, GetClusterVersionName(saved.required));
     }
-    if (stage == UpgradeStage::kFinalized) version_gate_->RaiseVersion(kLatestClusterVersion);
+    version_gate_->RaiseVersion(saved.published);
     return Status::Ok();
   }
 

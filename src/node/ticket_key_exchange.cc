@@ -51,7 +51,7 @@ void TicketKeyExchange::ServeKeys(const Incoming& incoming) {
 }
 
 void TicketKeyExchange::FetchKeysIfDue() {
-  if (!membership_.version_gate().IsFinalized()) return;
+  if (!membership_.version_gate().IsEnabled(ClusterVersion::kRelease07)) return;
   const auto server = absl::c_find_if(membership_.nodes(), [](const auto& entry) {
     return entry.second.up && entry.second.mode == NodeMode::kActive;
   });

@@ -14,14 +14,22 @@ namespace {
 // All versions hold the node id in hexadecimal. The second also states that the directory has an
 // inventory, and keeps out the releases that would not maintain it. The third only keeps them out,
 // while a full disk delays the migration. The fourth is like the second, but also keeps out 0.5.0,
-// which would lose the records of newer checkpoints. The fifth and sixth are like the fourth, but
-// keep out 0.6.0, and stand for the later values of UpgradeStage.
+// which would lose the records of newer checkpoints. The later ones are like the fourth, but each
+// keeps out the releases that do not know it.
 constexpr std::uint32_t kVersionWithoutInventory = 1;
 constexpr std::uint32_t kVersionWithInventory = 2;
 constexpr std::uint32_t kVersionAwaitingInventory = 3;
 constexpr std::uint32_t kReversibleVersion = 4;
-constexpr std::uint32_t kPreparedVersion = 5;
-constexpr std::uint32_t kFinalizedVersion = 6;
+// What kReversibleVersion and each later version stand for.
+constexpr std::array<UpgradeState, 6> kUpgradeStates = {{
+    {ClusterVersion::kRelease06, ClusterVersion::kRelease06},
+    {ClusterVersion::kRelease07, ClusterVersion::kRelease06},
+    {ClusterVersion::kRelease07, ClusterVersion::kRelease07},
+    {ClusterVersion::kRelease08, ClusterVersion::kRelease06},
+    {ClusterVersion::kRelease08, ClusterVersion::kRelease07},
+    {ClusterVersion::kRelease08, ClusterVersion::kRelease08},
+}};
+constexpr std::uint32_t kLatestVersion = kReversibleVersion + kUpgradeStates.size() - 1;
 constexpr std::array<std::string_view, 2> kStateFileNames = {"membership", "init_ballot"};
 constexpr Duration kCheckPeriod = std::chrono::seconds(1);
 
@@ -46,9 +54,10 @@ Status CheckHasNoNodeData(FileSystem& file_system, const std::string& directory,
 std::string EncodeIdentity(NodeId node) { return fmt::format("{:016x}", ToInteger(node)); }
 
 Status FinishMigration(FileSystem& file_system, FileInventory& inventory,
-                       const std::string& identity_path, NodeId node, UpgradeStage stage) {
+                       const std::string& identity_path, NodeId node, const UpgradeState& state) {
   RP_RETURN_IF_ERROR(inventory.FinishRebuild());
-  return WriteCheckedFile(file_system, identity_path, kReversibleVersion + ToInteger(stage),
+  const auto index = absl::c_find(kUpgradeStates, state) - kUpgradeStates.begin();
+  return WriteCheckedFile(file_system, identity_path, kReversibleVersion + index,
                           EncodeIdentity(node));
 }
 
@@ -72,10 +81,9 @@ Status DataDirectory::Open(bool confirms_rebuild) {
 
 Status DataDirectory::LoadOrCreateIdentity() {
   FileSystem& file_system = runtime_.file_system();
-  Result<std::string> stored = ReadCheckedFile(file_system, identity_path_, kFinalizedVersion);
-  std::uint32_t stored_version = kFinalizedVersion;
-  for (const std::uint32_t version : {kPreparedVersion, kReversibleVersion, kVersionWithInventory,
-                                      kVersionWithoutInventory, kVersionAwaitingInventory}) {
+  Result<std::string> stored = ReadCheckedFile(file_system, identity_path_, kLatestVersion);
+  std::uint32_t stored_version = kLatestVersion;
+  for (std::uint32_t version = kLatestVersion - 1; version >= kVersionWithoutInventory; --version) {
     if (stored || stored.error().code() != StatusCode::kInvalidArgument) break;
     auto other = ReadCheckedFile(file_system, identity_path_, version);
     if (other || other.error().code() != StatusCode::kInvalidArgument) stored = other;
@@ -91,8 +99,7 @@ Status DataDirectory::LoadOrCreateIdentity() {
   node_id_ = NodeId{id};
   has_earlier_identity_ = stored_version < kReversibleVersion;
   if (!has_earlier_identity_) {
-    upgrade_stage_ = requested_stage_ =
-        static_cast<UpgradeStage>(stored_version - kReversibleVersion);
+    upgrade_state_ = requested_state_ = kUpgradeStates.at(stored_version - kReversibleVersion);
   }
   const bool requires_inventory = !has_earlier_identity_ || stored_version == kVersionWithInventory;
   return requires_inventory ? LoadInventory() : StartInventoryRebuild();
@@ -159,11 +166,11 @@ Status DataDirectory::StartMonitoring() {
   if (!is_rebuilding && !has_earlier_identity_) return Status::Ok();
   if (is_rebuilding) runtime_.HitProbe("server.inventory_rebuilt");
   Status status = FinishMigration(runtime_.file_system(), *inventory_, identity_path_, node_id_,
-                                  upgrade_stage_);
+                                  upgrade_state_);
   if (status.code() != StatusCode::kDiskFull) return status;
   is_migration_pending_ = true;
-  // 0.6.0 would accept the versions below.
-  if (upgrade_stage_ > UpgradeStage::kReversible) return Status::Ok();
+  // The versions below would undo an upgrade stage.
+  if (upgrade_state_ != UpgradeState{}) return Status::Ok();
   status = OverwriteCheckedFile(runtime_.file_system(), identity_path_,
                                 is_rebuilding ? kVersionAwaitingInventory : kReversibleVersion,
                                 EncodeIdentity(node_id_));
@@ -175,9 +182,9 @@ Status DataDirectory::AddLoopDirectory(const std::string& path) {
   return inventory_->AddRecovered({path + "/identity"});
 }
 
-void DataDirectory::RaiseUpgradeStage(UpgradeStage stage) {
-  if (stage <= requested_stage_) return;
-  requested_stage_ = stage;
+void DataDirectory::RaiseUpgradeStage(ClusterVersion version, UpgradeStage stage) {
+  if (stage <= requested_state_.GetStage(version)) return;
+  requested_state_.RaiseStage(version, stage);
   StartCheck();
 }
 
@@ -187,28 +194,28 @@ void DataDirectory::StartCheck() {
   RunOnWorker(
       runtime_, WorkClass::kBackground,
       [&file_system = runtime_.file_system(), inventory = inventory_, path = identity_path_,
-       node = node_id_, stage = requested_stage_,
-       needs_write = is_migration_pending_ || requested_stage_ > upgrade_stage_] {
+       node = node_id_, state = requested_state_,
+       needs_write = is_migration_pending_ || requested_state_ != upgrade_state_] {
         const Status status = inventory->CheckAllFiles();
         return status.ok() && needs_write
-                   ? FinishMigration(file_system, *inventory, path, node, stage)
+                   ? FinishMigration(file_system, *inventory, path, node, state)
                    : status;
       },
       guard_.Wrap(
-          [this, stage = requested_stage_](const Status& status) { FinishCheck(status, stage); }));
+          [this, state = requested_state_](const Status& status) { FinishCheck(status, state); }));
 }
 
-void DataDirectory::FinishCheck(const Status& status, UpgradeStage stage) {
+void DataDirectory::FinishCheck(const Status& status, const UpgradeState& state) {
   is_checking_ = false;
   is_migration_pending_ &= !status.ok();
   if (status.code() == StatusCode::kNotFound) return runtime_.StopProcess(status);
-  if (stage > upgrade_stage_) upgrade_status_ = status;
+  if (state != upgrade_state_) upgrade_status_ = status;
   if (!status.ok()) return;
-  if (std::exchange(upgrade_stage_, stage) < stage) {
-    runtime_.HitProbe(stage == UpgradeStage::kPrepared ? "upgrade.preparation_saved"
+  if (std::exchange(upgrade_state_, state) != state) {
+    runtime_.HitProbe(state.published < state.required ? "upgrade.preparation_saved"
                                                        : "upgrade.finalization_saved");
   }
-  if (requested_stage_ > stage) StartCheck();
+  if (requested_state_ != state) StartCheck();
 }
 
 }  // namespace rpstore

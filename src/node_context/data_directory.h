@@ -25,10 +25,10 @@ class DataDirectory {
   Status StartMonitoring();
   // Lists the identity of the initialized data directory `path`, which is inside this one. Blocks.
   Status AddLoopDirectory(const std::string& path);
-  // Saves `stage` in the background, unless it is lower than an earlier one. Retries after errors.
-  void RaiseUpgradeStage(UpgradeStage stage);
+  // Saves UpgradeState::RaiseStage in the background. Retries after errors.
+  void RaiseUpgradeStage(ClusterVersion version, UpgradeStage stage);
 
-  UpgradeStage upgrade_stage() const { return upgrade_stage_; }  // The saved one.
+  const UpgradeState& upgrade_state() const { return upgrade_state_; }  // The saved one.
   // The error of the last attempt to save a later stage, or ok.
   const Status& upgrade_status() const { return upgrade_status_; }
   // Whether a full disk has kept the inventory or the identity from being written since the start.
@@ -45,7 +45,7 @@ class DataDirectory {
   Status StartInventoryRebuild();
   Status WriteIdentity(std::uint32_t format_version);
   void StartCheck();
-  void FinishCheck(const Status& status, UpgradeStage stage);
+  void FinishCheck(const Status& status, const UpgradeState& state);
 
   Runtime& runtime_;
   const std::string path_;
@@ -54,8 +54,8 @@ class DataDirectory {
   std::shared_ptr<File> file_lock_;  // Releases up to 0.5.0 take only this one.
   std::shared_ptr<FileInventory> inventory_;
   NodeId node_id_{};
-  UpgradeStage upgrade_stage_ = UpgradeStage::kReversible;
-  UpgradeStage requested_stage_ = UpgradeStage::kReversible;
+  UpgradeState upgrade_state_;
+  UpgradeState requested_state_;
   Status upgrade_status_;
   std::unique_ptr<Timer> check_timer_;
   bool has_earlier_identity_ = false;  // Its format version, as Open found it.

@@ -129,7 +129,7 @@ void RollbackDetector::RunRound() {
   if (std::exchange(has_unsaved_change_, false)) SavePositions();
   Duration interval = kRoundInterval;
   // Compatibility with 0.6.0: it does not know the message.
-  const bool is_finalized = membership_.version_gate().IsFinalized();
+  const bool is_finalized = membership_.version_gate().IsEnabled(ClusterVersion::kRelease07);
   const std::uint64_t sequence = groups_.GetSyncedWalSequence();
   for (const NodeInfo* node : is_finalized ? SelectObservers() : std::vector<const NodeInfo*>()) {
     Observer& observer = observers_[node->peer.id];

@@ -86,6 +86,7 @@ class AsioEventLoop final : public EventLoop {
   }
 
   TimePoint Now() const override { return std::chrono::steady_clock::now(); }
+  BootTime GetBootTime() const override { return BootClock::now(); }
   WallTime GetWallTime() const override { return std::chrono::system_clock::now(); }
   std::mt19937_64& random() override { return random_; }
 

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/callback.h"
+#include "runtime/boot_clock.h"
 #include "runtime/file_system.h"
 #include "runtime/network.h"
 
@@ -48,8 +49,9 @@ class Runtime {
  public:
   virtual ~Runtime() = default;
 
-  // Both clocks are thread-safe.
+  // The clocks are thread-safe. Now, which timers follow, stops while the machine is suspended.
   virtual TimePoint Now() const = 0;
+  virtual BootTime GetBootTime() const = 0;
   virtual WallTime GetWallTime() const = 0;
   virtual std::mt19937_64& random() = 0;
 

@@ -68,7 +68,9 @@ std::string DescribeUnsavedStage(const ClusterReport& cluster, UpgradeStage stag
   HostList hosts;
   for (const auto& [id, report] : cluster.reports) {
     const NodeInfo& node = cluster.nodes.at(id);
-    if (node.mode >= NodeMode::kRemoved || report.upgrade_stage() >= ToInteger(stage)) continue;
+    const UpgradeState saved{ClusterVersion{report.required_cluster_version()},
+                             ClusterVersion{report.published_cluster_version()}};
+    if (node.mode >= NodeMode::kRemoved || saved.GetStage(kLatestClusterVersion) >= stage) continue;
     hosts.insert(report.upgrade_error().empty()
                      ? DescribeHost(node)
                      : fmt::format("{} ({})", DescribeHost(node), report.upgrade_error()));

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from harness import BenchRun, Cluster, Json, Node
 
-PREVIOUS_RELEASE = "0.6.0"
+PREVIOUS_RELEASE = "0.7.0"
 
 
 def get_previous_binary_path() -> Path:
@@ -106,4 +106,4 @@ class HistoryRecorder:
                      for index, (view, path) in enumerate(zip(self._views, paths))]
         for recorder in recorders:
             recorder.wait_for_success()
-        self._views[-1].run_command("check", "--allow-late-writes", *paths)
+        self._views[-1].run_command("check", *paths)

@@ -216,25 +216,25 @@ def test_new_chain_replaces_one_that_holds_lost_records(start_cluster, tmp_path)
     assert scan_records(other) == records
 
 
-def test_only_plain_backups_precede_the_finalized_upgrade(start_cluster, tmp_path):
+def test_chain_of_the_previous_release_continues_through_the_upgrade(start_cluster, tmp_path):
     old = start_cluster(binary_path=get_previous_binary_path())
     cluster = use_binary(old, get_binary_path())
     target = tmp_path / "chain"
-    records = make_route_records("a")
-    import_records(cluster, records)
-    cluster.run_command("backup", target)
-    result = cluster.run_command("backup", target, "--incremental", check=False)
-    assert result.returncode == 2 and "upgrade finalize" in result.stderr
-    cluster.run_command("erase-range", "--prefix", "R17/a00001")
-    assert "10 inserted" in cluster.run_command("restore", target, "--shard", "0/1").stdout
-    assert "2400 records" in old.run_command("restore", target, "--verify-only").stdout
+    import_records(old, make_route_records("a"))
+    assert "full, 2400 records" in old.run_command("backup", target, "--incremental").stdout
 
-    for node in cluster.nodes:
+    def add_increment(view, route):
+        view.run_command("erase-range", "--prefix", f"{route}/a00001")
+        view.run_command("put", f"{route}/b", "value")
+        assert "incremental" in view.run_command("backup", target, "--incremental").stdout
+
+    for node, view, route in zip(cluster.nodes, [cluster, old, cluster], ROUTES):
         restart_with_binary(cluster, [node], get_binary_path())
-        cluster.wait_until_healthy()
+        add_increment(view, route)
+    old.run_command("restore", target, "--verify-only")  # The operator can still go back.
     cluster.run_command("upgrade", "finalize")
-    assert "full, 2400 records" in cluster.run_command("backup", target, "--incremental").stdout
-    assert "incremental" in cluster.run_command("backup", target, "--incremental").stdout
+    add_increment(cluster, ROUTES[-1])
+    records = scan_records(cluster)
     erase_all(cluster)
     cluster.run_command("restore", target)
     assert scan_records(cluster) == records

@@ -82,7 +82,7 @@ def test_dashboard_shows_records_as_text_and_reports_failures(start_cluster, bro
     browser.get(f"http://{cluster.nodes[0].http_address}/")
     wait_for_text(browser, "health", "Healthy")
     wait_for_text(browser, "nodes", cluster.nodes[2].address)
-    wait_for_text(browser, "summary", "Cluster version\n0.7")
+    wait_for_text(browser, "summary", "Cluster version\n0.8")
     wait_for_text(browser, "heat-map-detail", "Buckets: 1")
     wait_for_text(browser, "latency", "WAL sync")
     assert not has_hatched_bar(browser)

@@ -13,7 +13,8 @@ from harness import Cluster, wait_until
 from record_files import import_records, scan_records
 
 
-@pytest.fixture(params=["3586ef3", "5b5372e", "77c267b", "2de3c04", "095b997", "f933009"])
+@pytest.fixture(params=["3586ef3", "5b5372e", "77c267b", "2de3c04", "095b997", "f933009",
+                        "ecc7b22"])
 def fixture_directory(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Path]:
     directory = tmp_path / "fixture"
     shutil.unpack_archive(FIXTURE_DIRECTORY / f"{request.param}.tar.xz", directory)

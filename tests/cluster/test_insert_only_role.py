@@ -9,7 +9,6 @@ import pytest
 
 from gateway import run_gateway
 from harness import Cluster, issue_certificates, run_rpstore, wait_until
-from previous_release import get_previous_binary_path
 from test_tls import send_https_request
 
 SECRET = "confidential"
@@ -121,17 +120,3 @@ def test_resumed_session_stays_insert_only(tls_cluster, certificates):
 
     initial_count = count_resumed_handshakes()
     wait_until(has_resumed, "a client resumes a session", 20)
-
-
-def test_node_of_previous_release_refuses_the_role(start_cluster, certificates):
-    cluster = start_cluster(http=True, binary_path=get_previous_binary_path(),
-                            server_options=["--tls-dir", certificates["node"]],
-                            client_options=["--tls-dir", certificates["admin"]])
-    cluster.run_command("put", STORED_KEY, SECRET)
-    for command in ["get", STORED_KEY], ["insert", "new", "value"]:
-        result = run_rpstore(*command, "--seeds", cluster.seeds, "--timeout", "1s",
-                             "--tls-dir", certificates["insert-only"])
-        assert result.returncode != 0 and SECRET not in result.stdout
-    with pytest.raises(OSError):
-        send_https_request(cluster.nodes[0], certificates["insert-only"], "GET", "/v1/records")
-    assert cluster.run_command("scan", "--count").stdout == "1\n"

@@ -276,18 +276,18 @@ def test_package_keeps_the_library_of_the_previous_release_until_its_removal(deb
     library_directory = tmp_path / "usr/lib"
     library_directory.mkdir(parents=True)
     (tmp_path / "etc").mkdir()
-    library_path = library_directory / "librpstore.so.0.6.0"
-    subprocess.run(["cc", "-shared", "-x", "c", os.devnull, "-Wl,-soname,librpstore.so.0.6",
+    library_path = library_directory / "librpstore.so.0.7.0"
+    subprocess.run(["cc", "-shared", "-x", "c", os.devnull, "-Wl,-soname,librpstore.so.0.7",
                     "-o", library_path], check=True)
     expected_content = library_path.read_bytes()
     subprocess.run(["dpkg", "--control", deb_path, tmp_path / "control"], check=True)
     environment = os.environ | {"DPKG_ROOT": str(tmp_path), "PATH": "/usr/sbin:/usr/bin:/sbin:/bin"}
 
-    subprocess.run([tmp_path / "control/preinst", "upgrade", "0.6.0"], env=environment, check=True)
-    # dpkg removes the files of 0.6.0, and postinst runs ldconfig.
+    subprocess.run([tmp_path / "control/preinst", "upgrade", "0.7.0"], env=environment, check=True)
+    # dpkg removes the files of 0.7.0, and postinst runs ldconfig.
     library_path.unlink()
     subprocess.run(["ldconfig", "-r", tmp_path], env=environment, check=True)
-    assert (library_directory / "librpstore.so.0.6").read_bytes() == expected_content
+    assert (library_directory / "librpstore.so.0.7").read_bytes() == expected_content
 
     subprocess.run([tmp_path / "control/postrm", "remove"], env=environment, check=True)
     assert not list(library_directory.iterdir())

@@ -177,17 +177,11 @@ def test_gateway_without_current_list_refuses_requests(start_tls_cluster, certif
         assert send_https_request(gateway, certificates["reader"], "GET", "/healthz")[0] == 200
 
 
-def test_revocation_needs_finalized_upgrade(start_tls_cluster, certificates):
+def test_revocation_reaches_nodes_of_both_releases(start_tls_cluster, certificates):
     cluster = start_tls_cluster(binary_path=get_previous_binary_path())
-    command = ["cert", "revoke", certificates["reader"], "--seeds", cluster.seeds,
-               "--tls-dir", certificates["admin"]]
-    assert "upgrade finalize" in run_rpstore(*command).stderr
-    for node in cluster.nodes:
-        restart_with_binary(cluster, [node], get_binary_path())
-    assert "upgrade finalize" in run_rpstore(*command).stderr
-    cluster.binary_path = get_binary_path()
-    cluster.run_command("upgrade", "finalize")
-    run_rpstore(*command, check=True)
+    restart_with_binary(cluster, cluster.nodes[:1], get_binary_path())
+    run_rpstore("cert", "revoke", certificates["reader"], "--seeds", cluster.nodes[0].address,
+                "--tls-dir", certificates["admin"], check=True)
     assert all(is_refused_as_revoked(node, certificates["reader"]) for node in cluster.nodes)
 
 

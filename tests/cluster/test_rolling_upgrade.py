@@ -17,7 +17,7 @@ from record_files import format_json_lines, import_records, make_records, scan_r
 
 # Every split moves a bucket, so handoffs run throughout.
 SCATTER_OPTIONS = ["--bucket-capacity", "32KiB", "--placement", "scatter"]
-REVERSIBLE_VERSION, PREPARED_VERSION, FINALIZED_VERSION = 4, 5, 6
+REVERSIBLE_VERSION, PREPARED_VERSION, FINALIZED_VERSION = 6, 8, 9
 
 
 @pytest.fixture
@@ -56,7 +56,7 @@ def require_old_program_refused(node):
 
 def require_finalized(cluster):
     status = cluster.get_status()
-    assert (status["cluster_version"], status["upgrade_finalized"]) == ("0.7", True)
+    assert (status["cluster_version"], status["upgrade_finalized"]) == ("0.8", True)
     assert not any(node["can_roll_back"] for node in status["nodes"])
     assert not any(problem["kind"].startswith("upgrade") for problem in status["problems"])
     for node in cluster.get_started_nodes():
@@ -73,7 +73,7 @@ def upgrade_under_load(old, new, batches):
             assert refusal.returncode == 3 and all(node.address in refusal.stderr for node in nodes)
             restart_with_binary(old, nodes, get_binary_path())
         assert "upgrade_not_finalized" in list_problem_kinds(new)
-        assert new.run_command("upgrade", "finalize").stdout == "The cluster version is 0.7.\n"
+        assert new.run_command("upgrade", "finalize").stdout == "The cluster version is 0.8.\n"
         run_count = len(loads[0].reports)
         wait_until(lambda: len(loads[0].reports) >= run_count + 2,
                    "old clients have started and run after the upgrade")
@@ -188,7 +188,7 @@ def test_finalize_names_old_and_silent_nodes_and_changes_nothing(start_old_clust
         assert [node for node in old.nodes if node.address in refusal.stderr] == old.nodes[:2]
     assert all(read_identity_versions(node) == {REVERSIBLE_VERSION} for node in old.nodes)
     status = new.run_command("status", "--seeds", upgraded_nodes[0].address).stdout
-    assert "Versions 0.6.0 on 1, 0.7.0 on 3; cluster version 0.6\n" in status
+    assert "Versions 0.7.0 on 1, 0.8.0 on 3; cluster version 0.7\n" in status
 
     # Neither a dead node nor a removed one counts.
     new.run_command("node", "remove", "--dead", silent_node.address)
@@ -209,7 +209,7 @@ def test_finalized_cluster_refuses_old_nodes_and_serves_old_clients(cluster):
     assert scan_records(old) == records
 
     old_node = old.add_node()
-    wait_until(lambda: "needs release 0.7 or later" in old_node.log_path.read_text(),
+    wait_until(lambda: "needs release 0.8 or later" in old_node.log_path.read_text(),
                "the old node logs the refusal")
     assert len(cluster.get_status()["nodes"]) == 3
     require_old_program_refused(cluster.nodes[0])
@@ -235,7 +235,7 @@ def test_init_among_mixed_nodes_leaves_the_cluster_unfinalized(start_old_cluster
     new.run_command("init", "--seeds", old.nodes[coordinator_index].address)
     new.wait_until_healthy()
     new.run_command("put", "key", "value")
-    assert "cluster version 0.6" in new.run_command("status", "--seeds",
+    assert "cluster version 0.7" in new.run_command("status", "--seeds",
                                                     old.nodes[1].address).stdout
     replace_all_binaries(old)
     assert scan_records(old) == [{"key": "key", "value": "value"}]
@@ -348,7 +348,7 @@ def test_http_api_of_either_release_serves_the_replicas_of_the_other(start_old_c
         with urlopen(f"http://{reader.http_address}{path}") as response:
             assert json.load(response)["value"] == "value"
         with urlopen(f"http://{reader.http_address}/v1/status") as response:
-            assert json.load(response)["versions"] == {PREVIOUS_RELEASE: 3, "0.7.0": 1}
+            assert json.load(response)["versions"] == {PREVIOUS_RELEASE: 3, "0.8.0": 1}
 
 
 def post_with_deadline(node):
@@ -361,33 +361,22 @@ def post_with_deadline(node):
         return error.code, json.load(error)
 
 
-def test_http_deadline_is_refused_while_a_leader_could_ignore_it(start_old_cluster):
-    old, new = start_old_cluster(3, http=True)
+def test_features_of_the_previous_release_stay_enabled(start_old_cluster):
+    old, new = start_old_cluster(5, http=True)
     gateway = new.add_node()
-    new.wait_until_healthy()
+    restart_with_binary(old, old.nodes[:1], new.binary_path)
     wait_until(lambda: post_with_deadline(gateway)[0] != 503, "the gateway has joined")
-    status_code, body = post_with_deadline(gateway)
-    assert status_code == 400 and "needs `rpstore upgrade finalize`" in body["message"]
-    assert scan_records(old) == []
-    replace_all_binaries(new)
-    new.run_command("upgrade", "finalize")
     assert post_with_deadline(gateway) == (200, {"key": "key"})
+    wait_until(lambda: {node.get("lease") for node in new.get_status()["nodes"]} == {"held"},
+               "nodes of both releases hold a lease")
+    for seed in old.nodes[:2]:
+        status = json.loads(new.run_command("status", "--json", "--seeds", seed.address).stdout)
+        assert status["cluster_version"] == "0.7" and "seeds" in status
+        assert not new.run_command("copies", "list", "--seeds", seed.address).stderr
+        new.run_command("compact", "--all", "--seeds", seed.address)
 
 
 def test_http_deadline_can_be_retried_on_a_node_that_has_not_joined(start_cluster):
     cluster = start_cluster(http=True, initialize=False)
     cluster.run_command("status", "--seeds", cluster.nodes[0].address)  # Waits until it listens.
     assert post_with_deadline(cluster.nodes[0])[0] == 503
-
-
-def test_recovery_commands_state_what_an_unfinalized_cluster_lacks(start_old_cluster):
-    old, new = start_old_cluster(3)
-    upgraded_node, *old_nodes = old.nodes
-    restart_with_binary(old, [upgraded_node], new.binary_path)
-    listing = new.run_command("copies", "list", "--seeds", upgraded_node.address)
-    assert [node for node in old.nodes if node.address in listing.stderr] == old_nodes
-    for node in old_nodes:
-        node.kill()
-    refusal = new.run_command("node", "remove", "--dead", *(node.address for node in old_nodes),
-                              "--seeds", upgraded_node.address, check=False)
-    assert refusal.returncode != 0 and "`rpstore upgrade finalize`" in refusal.stderr

@@ -73,7 +73,9 @@ void RunNode(const std::string& address, const std::string& http_address, Durati
   });
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(http_timeout);
   auto client = Client::Open({.seeds = {address}, .timeout = timeout}).value();
-  const auto check_upgrade = [](std::string_view /*feature*/) { return Status::Ok(); };
+  const auto check_upgrade = [](ClusterVersion /*required*/, std::string_view /*feature*/) {
+    return Status::Ok();
+  };
   const auto http_server =
       HttpServer::Start({http_address}, CreateApiHandler(std::move(client), check_upgrade)).value();
   fmt::print(stderr, "listening\n");

@@ -71,12 +71,29 @@ void SimulatedMachine::Resume() {
   if (IsRunning()) processes_.back()->SetPaused(false);
 }
 
+void SimulatedMachine::Suspend() {
+  Pause();
+  FreezeClocks();
+}
+
+void SimulatedMachine::ResumeFromSuspension() {
+  const Duration suspended_time =
+      world_.Now() - std::exchange(frozen_since_, std::nullopt).value_or(world_.Now());
+  monotonic_offset_ -= suspended_time;
+  total_suspended_time_ += suspended_time;
+  Resume();
+}
+
 TimePoint SimulatedMachine::Now() const {
   return frozen_since_.value_or(world_.Now()) + monotonic_offset_;
 }
 
+BootTime SimulatedMachine::GetBootTime() const {
+  return BootTime(Now().time_since_epoch() + total_suspended_time_);
+}
+
 WallTime SimulatedMachine::GetWallTime() const {
-  return kWallTimeOrigin + Now().time_since_epoch() + wall_offset_;
+  return kWallTimeOrigin + GetBootTime().time_since_epoch() + wall_offset_;
 }
 
 void SimulatedMachine::FreezeClocks() {

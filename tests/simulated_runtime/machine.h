@@ -16,7 +16,7 @@ namespace rpstore {
 class SimulatedProcess;
 class SimulatedWorld;
 
-// A CPU, a disk, two clocks and at most one running process. Every method may be called at any
+// A CPU, a disk, three clocks and at most one running process. Every method may be called at any
 // time, including from a probe hook or a frame filter.
 class SimulatedMachine {
  public:
@@ -64,14 +64,18 @@ class SimulatedMachine {
   // Like SIGSTOP and SIGCONT: events queue up in between.
   void Pause();
   void Resume();
+  // Like a suspension to RAM: a pause that only the boot clock and the wall clock count.
+  void Suspend();
+  void ResumeFromSuspension();
 
   TimePoint Now() const;
+  BootTime GetBootTime() const;
   WallTime GetWallTime() const;
   // `offset` may be negative.
   void JumpWallClock(Duration offset) { wall_offset_ += offset; }
-  // Advances both clocks. Pending timers do not fire early.
+  // Advances all clocks. Pending timers do not fire early.
   void JumpClocksForward(Duration offset) { monotonic_offset_ += offset; }
-  // Both clocks, and with them all timers, stop until UnfreezeClocks and then lag behind.
+  // All clocks, and with them all timers, stop until UnfreezeClocks and then lag behind.
   void FreezeClocks();
   void UnfreezeClocks();
   // Of the freezes that have ended.
@@ -95,6 +99,7 @@ class SimulatedMachine {
   Duration wall_offset_{};
   std::optional<TimePoint> frozen_since_;
   Duration total_frozen_time_{};
+  Duration total_suspended_time_{};
 };
 
 }  // namespace rpstore

@@ -20,6 +20,7 @@ class SimulatedProcess final : public Runtime, private Network {
   explicit SimulatedProcess(SimulatedMachine& machine);
 
   TimePoint Now() const override { return machine_.Now(); }
+  BootTime GetBootTime() const override { return machine_.GetBootTime(); }
   WallTime GetWallTime() const override { return machine_.GetWallTime(); }
   std::mt19937_64& random() override { return random_; }
   void Post(Task task) override;

@@ -29,7 +29,7 @@ RecordMap ScanRecords(SimClient& client) {
 }
 
 TEST(BlockLoadTest, BlocksAreSentOnlyAfterTheUpgradeIsFinalized) {
-  SimCluster cluster({.starts_finalized = false});
+  SimCluster cluster({.starts_finalized = false, .previous_version = ClusterVersion::kRelease06});
   ASSERT_TRUE(cluster.Initialize().ok());
   SimClient& client = cluster.AddClient();
   for (const char* prefix : {"a", "b"}) {

@@ -258,7 +258,7 @@ TEST(ChangeWindowLatencyTest, AsksTheGroupsOfAWideRangeInParallel) {
 }
 
 TEST(ChangeWindowUpgradeTest, IsRefusedUntilFinalizedAndThenHasEarlierRecords) {
-  SimCluster cluster({.starts_finalized = false});
+  SimCluster cluster({.starts_finalized = false, .previous_version = ClusterVersion::kRelease06});
   ASSERT_TRUE(cluster.Initialize().ok());
   SimClient& client = cluster.AddClient();
   ASSERT_TRUE(PutRecords(client, {.record_count = 100, .value_bytes = 100}).ok());

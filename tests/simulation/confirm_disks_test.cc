@@ -20,7 +20,8 @@ class ConfirmDisksTest : public testing::Test {
   explicit ConfirmDisksTest(bool starts_finalized = true)
       : cluster_({.node_count = 7,
                   .settings = {{"replace-after", "1h"}},
-                  .starts_finalized = starts_finalized}) {}
+                  .starts_finalized = starts_finalized,
+                  .previous_version = ClusterVersion::kRelease06}) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, "key"));

@@ -102,7 +102,9 @@ TEST_F(DiscardedRangeTest, RepairRetainsTheRecordsOfTheSecondOwner) {
 class UnknownMembersTest : public testing::Test {
  protected:
   explicit UnknownMembersTest(bool starts_finalized = true)
-      : cluster_({.settings = {{"replace-after", "5s"}}, .starts_finalized = starts_finalized}) {}
+      : cluster_({.settings = {{"replace-after", "5s"}},
+                  .starts_finalized = starts_finalized,
+                  .previous_version = ClusterVersion::kRelease06}) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, "key"));

@@ -40,7 +40,7 @@ class DowngradeTest : public testing::Test {
   }
 
   static constexpr const char* kPath = "/data/identity";
-  SimCluster cluster_{{.starts_finalized = false}};
+  SimCluster cluster_{{.starts_finalized = false, .previous_version = ClusterVersion::kRelease06}};
   SimulatedMachine& machine_ = cluster_.machine(0);
 };
 

@@ -376,7 +376,8 @@ TEST(ReplacedDiskLeaseTest, MachineThatFailsDuringItsRebuildCountsOnce) {
 }
 
 TEST(LeaseUpgradeTest, LeaseStartsWithTheFinalizationAndRefusesNoRequest) {
-  SimCluster cluster({.node_count = 5, .starts_finalized = false});
+  SimCluster cluster(
+      {.node_count = 5, .starts_finalized = false, .previous_version = ClusterVersion::kRelease06});
   SimClient& client = cluster.AddClient();
   std::size_t renewal_frame_count = 0;
   cluster.world().network().SetFrameFilter([&](auto& /*from*/, auto& /*to*/, const Slice& bytes) {

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 
 // The format versions of `identity`, before and after the node has joined.
 constexpr std::uint32_t kReversibleVersion = 4;
-constexpr std::uint32_t kFinalizedVersion = 6;
+constexpr std::uint32_t kFinalizedVersion = 9;
 
 class UnreadableFileTest : public testing::Test {
  protected:

@@ -19,13 +19,15 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 using testing::Not;
 
-constexpr ClusterVersion kOldVersion = ClusterVersion::kRelease06;
+constexpr ClusterVersion kOldVersion = kPreviousClusterVersion;
 
 bool IsGateRaised(const Node* node) {
-  return node->context().membership.version_gate().IsFinalized();
+  return node->context().membership.version_gate().IsEnabled(kLatestClusterVersion);
 }
 
-UpgradeStage GetStage(const Node* node) { return node->context().directory.upgrade_stage(); }
+UpgradeStage GetStage(const Node* node) {
+  return node->context().directory.upgrade_state().GetStage(kLatestClusterVersion);
+}
 
 std::set<ClusterVersion> ListLoggedVersions(const SimCluster& cluster) {
   std::set<ClusterVersion> versions;
@@ -149,6 +151,13 @@ TEST_F(UpgradeTest, NamesOldAndSilentNodesAndPreparesNone) {
   for (const Node* node : cluster_.ListRunningNodes()) {
     EXPECT_EQ(GetStage(node), UpgradeStage::kReversible);
   }
+}
+
+TEST_F(UpgradeTest, RestartedNodeKeepsTheVersionOfThePreviousRelease) {
+  world_.network().IsolateMachine(cluster_.machine(2));
+  ASSERT_TRUE(cluster_.RestartWithVersion(2, kLatestClusterVersion).ok());
+  EXPECT_EQ(cluster_.node(2)->context().membership.version_gate().version(), kOldVersion);
+  ASSERT_TRUE(cluster_.HealAll().ok());
 }
 
 TEST_F(UpgradeTest, NewNodeCanGoBack) {

@@ -73,7 +73,7 @@ CommitTime ClockLogger::ComputeRecoveryTime(CommitTime surveyed_time) const {
   const GroupState& state = context_.state;
   // Compatibility with 0.6.0: it would ignore the time, and its replicas would diverge.
   if (surveyed_time == 0 && state.cluster_version < ClusterVersion::kRelease07 &&
-      !context_.host.membership.version_gate().IsFinalized()) {
+      !context_.host.membership.version_gate().IsEnabled(ClusterVersion::kRelease07)) {
     return 0;
   }
   return std::max({surveyed_time, state.commit_time, ListWallTimes(Duration::max()).back()}) + 1;

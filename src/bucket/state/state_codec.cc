@@ -9,9 +9,9 @@ namespace rpstore::bucket {
 namespace {
 
 // Version 2 only adds fields. Version 3 adds pages of point results to the deduplication table.
-// Version 4 keeps out 0.6.0, which would drop the cluster version.
-constexpr std::uint32_t kRelease06FormatVersion = 3;
-constexpr std::uint32_t kCheckpointFormatVersion = 4;
+// Each logged cluster version adds one, which keeps out the releases that would drop its fields.
+constexpr std::uint32_t GetFormatVersion(ClusterVersion version) { return 3 + ToInteger(version); }
+constexpr std::uint32_t kCheckpointFormatVersion = GetFormatVersion(kLatestClusterVersion);
 
 void EncodeHandoffs(const GroupState& state, wire::BucketCheckpoint& checkpoint) {
   checkpoint.set_last_attempt(state.last_attempt);
@@ -101,10 +101,7 @@ RetentionState DecodeRetention(const wire::Retention& message) {
 
 wire::BucketCheckpoint EncodeState(const GroupState& state) {
   wire::BucketCheckpoint checkpoint;
-  // Compatibility with 0.6.0: it must read the checkpoint until the group logs a later version.
-  checkpoint.set_format_version(state.cluster_version == ClusterVersion::kRelease06
-                                    ? kRelease06FormatVersion
-                                    : kCheckpointFormatVersion);
+  checkpoint.set_format_version(GetFormatVersion(state.cluster_version));
   checkpoint.set_cluster_version(ToInteger(state.cluster_version));
   for (const OwnedBucket& bucket : state.buckets.GetAll()) {
     ToWire(bucket.descriptor, *checkpoint.add_buckets());

@@ -114,7 +114,8 @@ Status RevokeCertificate(const ConnectionFlags& connection, std::string path) {
                                   result);
   // Compatibility with 0.6.0: such a node does not know the command.
   if (status.message().find("unknown command") != std::string::npos)
-    return CheckUpgradeFinalized(ClusterVersion::kRelease06, "`cert revoke`");
+    return CheckUpgradeFinalized(ClusterVersion::kRelease06, ClusterVersion::kRelease07,
+                                 "`cert revoke`");
   RP_RETURN_IF_ERROR(status);
   fmt::print("{}:\n", result["changed"] == true ? "Revoked" : "Already revoked");
   PrintRevocations(nlohmann::json::array({result}));

@@ -34,7 +34,8 @@ Status ConfirmDisks(Client& client, bool as_json) {
   const Status status = CallAdmin(client, "node-confirm-disks", {}, result);
   // Compatibility with 0.6.0: such a node does not know the command.
   if (status.message().find("unknown command") != std::string::npos) {
-    return CheckUpgradeFinalized(ClusterVersion::kRelease06, "`node confirm-disks`");
+    return CheckUpgradeFinalized(ClusterVersion::kRelease06, ClusterVersion::kRelease07,
+                                 "`node confirm-disks`");
   }
   RP_RETURN_IF_ERROR(status);
   as_json ? fmt::print("{}\n", result.dump()) : PrintResult(result);

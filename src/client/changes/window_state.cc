@@ -43,7 +43,8 @@ void WindowState::FillRequest(TimePoint now, wire::WindowRequest& request) const
 Status WindowState::AddPiece(const wire::ScanPiece& piece) {
   // Compatibility with 0.6.0: it answers as to an ordinary scan.
   if (!piece.has_window()) {
-    return CheckUpgradeFinalized(ClusterVersion::kRelease06, "reading changes");
+    return CheckUpgradeFinalized(ClusterVersion::kRelease06, ClusterVersion::kRelease07,
+                                 "reading changes");
   }
   const wire::WindowPiece& window = piece.window();
   const ClusterId cluster_id{window.cluster_id()};

@@ -36,7 +36,9 @@ class SegmentSet {
   const SegmentFiles& files() const { return files_; }
   std::uint64_t disk_bytes() const { return disk_bytes_; }
   // Compatibility with 0.6.0: it would count a parity section as garbage.
-  bool WritesParity() const { return context_.engine().options.version_gate->IsFinalized(); }
+  bool WritesParity() const {
+    return context_.engine().options.version_gate->IsEnabled(ClusterVersion::kRelease07);
+  }
   std::uint64_t bytes_without_parity() const { return bytes_without_parity_; }
   // One job could rewrite a small store whole, and so double its size until the next checkpoint.
   // Returns the size of each file and compaction job of such a store, or nullopt for a larger one.

@@ -25,7 +25,7 @@ std::uint64_t ReadSeedOffset() {
 SimCluster::SimCluster(SimClusterOptions options)
     : options_(std::move(options)), world_(options_.seed + ReadSeedOffset()), logger_(world_) {
   while (nodes_.size() < options_.node_count) {
-    AddNode(options_.starts_finalized ? kLatestClusterVersion : ClusterVersion::kRelease06);
+    AddNode(options_.starts_finalized ? kLatestClusterVersion : options_.previous_version);
   }
 }
 

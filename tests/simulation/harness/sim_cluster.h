@@ -29,6 +29,7 @@ struct SimClusterOptions {
   // If false, Initialize leaves a cluster that was created by the previous release, and whose nodes
   // have all been upgraded. See FinalizeUpgrade.
   bool starts_finalized = true;
+  ClusterVersion previous_version = kPreviousClusterVersion;  // Of that release.
 };
 
 // For `configure_node`: restores the sizes of a real server.

@@ -340,7 +340,7 @@ bool FaultInjector::RestoreOldDisk() {
 // The node stops, and a copy of its directory runs without its witness. Later the original returns.
 void FaultInjector::RunCopiedDirectory(std::size_t node_index) {
   const auto is_finalized = [](const Node* node) {
-    return node->context().membership.version_gate().IsFinalized();
+    return node->context().membership.version_gate().IsEnabled(ClusterVersion::kRelease07);
   };
   if (old_disk_image_ || cluster_.HasStoppedNode() ||
       !std::ranges::all_of(cluster_.ListRunningNodes(), is_finalized)) {

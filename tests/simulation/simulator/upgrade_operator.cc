@@ -16,8 +16,8 @@ constexpr int kMaxFinalAttempts = 5;
 
 Status CheckNodeIsFinalized(const NodeContext& context) {
   const std::string& address = context.membership.self().peer.address;
-  if (!context.membership.version_gate().IsFinalized() ||
-      context.directory.upgrade_stage() != UpgradeStage::kFinalized) {
+  if (!context.membership.version_gate().IsEnabled(kLatestClusterVersion) ||
+      context.directory.upgrade_state().published != kLatestClusterVersion) {
     return MakeStatus(StatusCode::kCorruption, "{} is not finalized", address);
   }
   for (BucketGroup* group : context.buckets.groups()) {

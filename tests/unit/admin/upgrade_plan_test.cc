@@ -18,7 +18,10 @@ wire::NodeReport& AddNode(ClusterReport& survey, UpgradeStage stage) {
                                   .host = HostId{number}};
   wire::NodeReport& report = survey.reports[NodeId{number}];
   report.set_supported_cluster_version(ToInteger(kLatestClusterVersion));
-  report.set_upgrade_stage(ToInteger(stage));
+  UpgradeState state{kPreviousClusterVersion, kPreviousClusterVersion};
+  state.RaiseStage(kLatestClusterVersion, stage);
+  report.set_required_cluster_version(ToInteger(state.required));
+  report.set_published_cluster_version(ToInteger(state.published));
   report.set_node_list_digest(kDigest);
   return report;
 }
@@ -37,7 +40,7 @@ TEST_P(RandomUpgradePlanTest, PublishesOnlyIfEveryRemainingNodeIsPrepared) {
       NodeInfo& node = survey.nodes.rbegin()->second;
       node.mode = static_cast<NodeMode>(random() % 4);
       const std::uint64_t defect = random() % 12;
-      if (defect == 0) report.clear_supported_cluster_version();
+      if (defect == 0) report.set_supported_cluster_version(ToInteger(kPreviousClusterVersion));
       if (defect == 1) report.set_has_no_cluster_id(true);
       if (defect == 2) report.set_node_list_digest(kDigest + 1);
       if (defect == 3) survey.reports.erase(node.peer.id);
@@ -73,8 +76,10 @@ TEST(UpgradePlanTest, DistinguishesAReplacedNodeFromItsSuccessor) {
 }
 
 TEST(UpgradeErrorTest, NamesTheFeatureAndTheCommand) {
-  EXPECT_TRUE(CheckUpgradeFinalized(kLatestClusterVersion, "a feature").ok());
-  const Status status = CheckUpgradeFinalized(ClusterVersion::kRelease06, "a feature");
+  EXPECT_TRUE(
+      CheckUpgradeFinalized(kPreviousClusterVersion, kPreviousClusterVersion, "a feature").ok());
+  const Status status =
+      CheckUpgradeFinalized(kPreviousClusterVersion, kLatestClusterVersion, "a feature");
   EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
   EXPECT_THAT(status.message(), testing::StartsWith("a feature needs `rpstore upgrade finalize`"));
 }

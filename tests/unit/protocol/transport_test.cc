@@ -338,7 +338,7 @@ TEST_F(TransportTest, PeerOfAnotherWireVersionIsRefusedInItsOwnVersion) {
 }
 
 TEST_F(TransportTest, RaisedGateRefusesAnOldNodeOnItsOpenConnectionButNoClient) {
-  constexpr ClusterVersion kOldVersion = ClusterVersion::kRelease06;
+  constexpr ClusterVersion kOldVersion = kPreviousClusterVersion;
   const auto gate = std::make_shared<VersionGate>(kOldVersion);
   StartServer({.self = kServerId, .version_gate = gate});
   Transport& old_node =
@@ -349,14 +349,14 @@ TEST_F(TransportTest, RaisedGateRefusesAnOldNodeOnItsOpenConnectionButNoClient) 
   gate->RaiseVersion(kLatestClusterVersion);
   const Status refusal = CallServer(old_node, "refused").error();
   EXPECT_EQ(refusal.code(), StatusCode::kUnavailable);
-  EXPECT_THAT(refusal.message(), HasSubstr("needs release 0.7"));
+  EXPECT_THAT(refusal.message(), HasSubstr("needs release 0.8"));
   EXPECT_FALSE(delivery_counts_.contains("refused"));
   EXPECT_EQ(GetCallStatus(new_node), "ok");
   EXPECT_EQ(GetCallStatus(old_client), "ok");
 }
 
 TEST_F(TransportTest, RaisedGateIgnoresTheReplyOfAnOldNode) {
-  StartServer({.self = kServerId, .supported_version = ClusterVersion::kRelease06});
+  StartServer({.self = kServerId, .supported_version = kPreviousClusterVersion});
   Transport& node = StartTransport(
       world_.AddMachine(), {.self = NodeId{1}, .version_gate = std::make_shared<VersionGate>()});
   EXPECT_THAT(GetCallStatus(node), StartsWith("outcome_unknown"));
