@@ -17,11 +17,11 @@ from pathlib import Path
 
 import psutil  # type: ignore[import]
 
-from stages import STAGES, Stage
+from stages import MAX_RESERVED_SHARE, STAGES, Stage
 
 # With fewer CPUs, the stages run in sequence and each uses all of them.
 MIN_CPUS_FOR_OVERLAP = 8
-TIMED_CPU_SHARE = 3 / 8
+TIMEOUT_CPU_COUNT = 32  # See Stage.timeout_minutes.
 # One stage fills the CPUs, and the others use them during its serial steps. More need more memory.
 MAX_UNTIMED_STAGES = 3
 NONCRITICAL_NICENESS = 10
@@ -35,12 +35,18 @@ class Run:
     process: subprocess.Popen[bytes]
     log_path: Path
     start_seconds: float
+    reserved_cpus: Sequence[int]
     duration_seconds: float = 0
     cpu_seconds: float = 0
 
     def list_processes(self) -> list[psutil.Process]:
         root = psutil.Process(self.process.pid)
         return [root, *root.children(recursive=True)]
+
+    def kill(self) -> None:
+        for process in self.list_processes():
+            with suppress(psutil.Error):
+                process.kill()
 
     def set_cpus(self, cpus: Sequence[int]) -> None:
         for process in self.list_processes():
@@ -66,8 +72,6 @@ class Scheduler:
     def __init__(self, stages: Sequence[Stage], cpus: Sequence[int], log_directory: Path) -> None:
         self._cpus = cpus
         self._can_overlap = len(cpus) >= MIN_CPUS_FOR_OVERLAP
-        timed_count = round(len(cpus) * TIMED_CPU_SHARE) if self._can_overlap else len(cpus)
-        self._timed_cpus, self._other_cpus = cpus[:timed_count], cpus[timed_count:]
         self._log_directory = log_directory
         self._start_time = time.monotonic()
         self._pending = list(stages)
@@ -80,6 +84,7 @@ class Scheduler:
         try:
             while self._start_ready_stages():
                 time.sleep(POLL_INTERVAL_SECONDS)
+                self._kill_overdue_stages()
                 self._collect_finished_stages()
         finally:
             for run in self._running:
@@ -96,22 +101,19 @@ class Scheduler:
     def _get_elapsed_seconds(self) -> float:
         return time.monotonic() - self._start_time
 
-    def _has_timed_run(self) -> bool:
-        return any(run.stage.is_timed for run in self._running)
-
     def _has_capacity_for(self, stage: Stage) -> bool:
         if not self._can_overlap:
             return not self._running
         if stage.is_timed:
-            return not self._has_timed_run()
+            share = stage.reserved_share + sum(run.stage.reserved_share for run in self._running)
+            return share <= MAX_RESERVED_SHARE
         # A critical stage follows another one, so it exceeds the limit by at most their number.
         return (stage.is_critical
                 or sum(not run.stage.is_timed for run in self._running) < MAX_UNTIMED_STAGES)
 
-    def _get_cpus(self, stage: Stage) -> Sequence[int]:
-        if stage.is_timed:
-            return self._timed_cpus
-        return self._other_cpus if self._has_timed_run() else self._cpus
+    def _list_unreserved_cpus(self) -> list[int]:
+        reserved_cpus = {cpu for run in self._running for cpu in run.reserved_cpus}
+        return [cpu for cpu in self._cpus if cpu not in reserved_cpus]
 
     def _start_ready_stages(self) -> bool:
         """Returns whether any stage is running afterwards."""
@@ -123,20 +125,38 @@ class Scheduler:
         # Repeated at every poll, since a process that forks meanwhile passes on its former CPUs.
         for run in self._running:
             if not run.stage.is_timed:
-                run.set_cpus(self._get_cpus(run.stage))
+                run.set_cpus(self._list_unreserved_cpus())
         return bool(self._running)
 
     def _start_stage(self, stage: Stage) -> None:
         niceness = 0 if stage.is_timed or stage.is_critical else NONCRITICAL_NICENESS
-        job_count = len(self._timed_cpus if stage.is_timed else self._cpus)
-        command = ["taskset", "--cpu-list", ",".join(map(str, self._get_cpus(stage))),
+        cpus = self._list_unreserved_cpus()
+        if stage.is_timed and self._can_overlap:
+            cpus = cpus[:round(len(self._cpus) * stage.reserved_share)]
+        job_count = len(cpus if stage.is_timed else self._cpus)
+        command = ["taskset", "--cpu-list", ",".join(map(str, cpus)),
                    "nice", "-n", str(niceness), "bash", "-c", stage.command]
         log_path = self._log_directory / f"{stage.name}.log"
         with log_path.open("wb") as log:
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                                        env={**os.environ, "JOBS": str(job_count)})
-        self._running.append(Run(stage, process, log_path, self._get_elapsed_seconds()))
+        self._running.append(Run(stage, process, log_path, self._get_elapsed_seconds(),
+                                 cpus if stage.is_timed else ()))
         self._print_event(f"{stage.name} started, with its log in {log_path}")
+
+    def _kill_overdue_stages(self) -> None:
+        scale = max(1, TIMEOUT_CPU_COUNT / len(self._cpus))
+        for run in self._running:
+            timeout_seconds = 60 * run.stage.timeout_minutes * scale
+            if self._get_elapsed_seconds() - run.start_seconds <= timeout_seconds:
+                continue
+            with run.log_path.open("a") as log:
+                print(f"\nKilled after its timeout of {format_minutes(timeout_seconds)}, in:",
+                      file=log)
+                for process in run.list_processes():
+                    with suppress(psutil.Error):
+                        print(" ".join(process.cmdline())[:200], file=log)
+            run.kill()
 
     def _collect_finished_stages(self) -> None:
         for run in list(self._running):

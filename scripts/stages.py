@@ -8,11 +8,22 @@ class Stage:
     name: str
     command: str  # For a shell in the repository's root. JOBS is the number of CPUs to use.
     dependencies: tuple[str, ...] = ()
-    # The result depends on real time, so no other stage may use the CPUs of this one.
-    is_timed: bool = False
+    # If the result depends on real time: the share of the CPUs that no other stage may use.
+    reserved_share: float = 0
     # A long chain of stages waits for this one, so it gets the CPU before the others.
     is_critical: bool = False
+    # On 32 CPUs. It grows in proportion on fewer.
+    timeout_minutes: float = 45
 
+    @property
+    def is_timed(self) -> bool:
+        return self.reserved_share > 0
+
+
+_CLUSTER_SHARE = 6 / 16
+_SMALL_SHARE = 3 / 16
+# The cluster tests and one other timed stage.
+MAX_RESERVED_SHARE = _CLUSTER_SHARE + _SMALL_SHARE
 
 # These suites use threads and real clocks. The others run on the simulated runtime.
 _THREADED_SUITES = ("runtime", "client", "transfer", "workload")
@@ -31,9 +42,9 @@ STAGES = (
           ("programs",), is_critical=True),
     Stage("previous-release", "scripts/build_previous_release.sh", is_critical=True),
     Stage("cluster",
-          "/usr/bin/python3 -m pytest -q -n $((JOBS < 3 ? 1 : JOBS * 2 / 3)) --dist loadgroup"
+          "/usr/bin/python3 -m pytest -q -n $((JOBS < 3 ? 1 : JOBS)) --dist loadgroup"
           " --durations 10 tests",
-          ("packages", "previous-release"), is_timed=True),
+          ("packages", "previous-release"), reserved_share=_CLUSTER_SHARE),
     Stage("asan-build", "scripts/build.sh asan rpstore_test_programs", is_critical=True),
     Stage("asan-long", "scripts/run_ctest.sh asan --label-regex '^long$'", ("asan-build",),
           is_critical=True),
@@ -49,10 +60,10 @@ STAGES = (
     Stage("models", "spec/run.sh"),
     Stage("lint", "scripts/lint.sh"),
     Stage("unit-threads", f"scripts/run_ctest.sh release --label-regex {_THREADED_LABELS}",
-          ("unit-build",), is_timed=True),
+          ("unit-build",), reserved_share=_SMALL_SHARE),
     Stage("asan-threads", f"scripts/run_ctest.sh asan --label-regex {_THREADED_LABELS}",
-          ("asan-build",), is_timed=True),
+          ("asan-build",), reserved_share=_SMALL_SHARE),
     Stage("tsan", f"scripts/run_ctest.sh tsan --label-regex {_THREADED_LABELS}",
-          ("tsan-build",), is_timed=True),
-    Stage("fuzzers", "scripts/run_fuzzers.sh", ("fuzzers-build",), is_timed=True),
+          ("tsan-build",), reserved_share=_SMALL_SHARE),
+    Stage("fuzzers", "scripts/run_fuzzers.sh", ("fuzzers-build",), reserved_share=_SMALL_SHARE),
 )

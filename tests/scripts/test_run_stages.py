@@ -42,7 +42,7 @@ def test_failure_fails_the_run_and_stops_only_dependent_stages(tmp_path, capsys,
     stages = [Stage("broken", "echo first line; seq 5; exit 3"),
               Stage("dependent", "touch dependent", ("broken",)),
               Stage("killed", "kill -KILL $$"),
-              Stage("independent", "touch independent", is_timed=True)]
+              Stage("independent", "touch independent", reserved_share=0.5)]
     assert not Scheduler(stages, CPUS, tmp_path / "logs").run_stages()
     assert Path("independent").exists() and not Path("dependent").exists()
     output = capsys.readouterr().out
@@ -64,5 +64,23 @@ def test_timed_stage_takes_its_cpus_from_running_stages_and_returns_them(tmp_pat
     stages = [Stage("build", "; ".join(f"{step} || exit" for step in build_steps)),
               Stage("set-up", make_wait_command("[[ -e started ]]")),
               Stage("timed", f"{make_wait_command('[[ -e confined ]]')} && {has_cpus(CPUS[0])}",
-                    ("set-up",), is_timed=True)]
+                    ("set-up",), reserved_share=0.5)]
     assert Scheduler(stages, CPUS, tmp_path / "logs").run_stages()
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="needs four CPUs")
+def test_timed_stages_overlap_on_separate_cpus(tmp_path, monkeypatch):
+    monkeypatch.setattr(run_stages, "MIN_CPUS_FOR_OVERLAP", 4)
+    cpus = sorted(os.sched_getaffinity(0))[:4]
+    stages = [Stage(name, f"taskset --cpu-list --pid $$ >{name}; "
+                    + make_wait_command(f"[[ -e {other_name} ]]"), reserved_share=0.25)
+              for name, other_name in [("first", "second"), ("second", "first")]]
+    assert Scheduler(stages, cpus, tmp_path / "logs").run_stages()
+    assert [int(Path(stage.name).read_text().split()[-1]) for stage in stages] == cpus[:2]
+
+
+def test_stage_fails_at_its_timeout(tmp_path, capsys):
+    stages = [Stage("hung", "sleep 1000; touch finished", timeout_minutes=0.001)]
+    assert not Scheduler(stages, CPUS, tmp_path / "logs").run_stages()
+    assert "Killed after its timeout" in capsys.readouterr().out
+    assert not Path("finished").exists()
