@@ -447,11 +447,11 @@ def test_live_view_equals_a_scan_after_random_writes(shared_cluster, browser):
         const { LiveRoute } = await import("./live_route.js");
         window.live = new LiveRoute(
           { route: "mirror", since: "2027-01-08", time_zone: "Asia/Tokyo" },
-          ["event=lost"], ["id"]);""")
+          ["event=lost"]);""")
     for _ in range(10):
         assert browser.execute_script("""
             while (!(await live.readPage()).isComplete);
-            return live.rows.map((row) => row.cells[0]);""") == [
+            return live.rows.map((row) => row.cells[2]);""") == [
                 f"P{second}" for second, event in sorted(events.items()) if event == "lost"]
         first = generator.randrange(6000)
         end = first + generator.choice([1, 30, 600])
@@ -480,6 +480,84 @@ def test_live_view_keeps_its_row_limit_and_scroll_position(shared_cluster, brows
     wait_until(lambda: list_properties(browser, "#record-viewport", "scrollTop") == [26_400],
                "the table has scrolled by 100 rows")
     assert list_cells(browser, 2) == visible_ids
+
+
+def test_live_view_shows_nothing_of_an_incomplete_first_window(shared_cluster, browser):
+    import_records(shared_cluster, [make_scan("partial", second) for second in range(3)])
+    open_query(browser, shared_cluster, "time_zone=UTC", "Enter a route")
+    browser.execute_script("""
+        const fetchResponse = window.fetch;
+        window.isReachable = false;
+        window.fetch = async (url, options) => {
+          if (!url.startsWith("v1/changes") || isReachable) return fetchResponse(url, options);
+          if (url.includes("cursor=")) {
+            return Response.json({ code: "unavailable", message: "no quorum" }, { status: 503 });
+          }
+          const page = await (await fetchResponse(url, options)).json();
+          return Response.json({ ...page, complete: false });
+        };""")
+    browser.find_element(By.NAME, "live").click()
+    submit_query(browser, route="partial", since="2027-01-08")
+    wait_for_text(browser, "query-status", "cannot be reached")
+    assert get_text(browser, "records") == ""
+    assert not browser.find_element(By.ID, "download").is_displayed()
+    browser.execute_script("isReachable = true")
+    wait_for_text(browser, "query-status", "3 records")
+
+
+def test_live_view_reads_dropped_rows_again_after_an_erasure(shared_cluster, browser):
+    import_records(shared_cluster, [make_scan("dropped", second) for second in range(100_010)])
+    open_query(browser, shared_cluster, "route=dropped&since=2027-01-08&live=true",
+               "Older ones are omitted")
+    shared_cluster.run_command("erase-range", "--route", "dropped", "--yes",
+                               "--since", "2027-01-08T06:00:02Z")
+    import_records(shared_cluster, [make_scan("dropped", -1)])
+    wait_until(lambda: list_cells(browser, 2) == ["P1", "P0", "P-1"], "the oldest rows are shown")
+    wait_for_text(browser, "chart-detail", "Total: 3.")
+    assert "omitted" not in get_text(browser, "query-status")
+
+
+def test_live_view_reads_rows_beyond_the_size_of_one_result(shared_cluster, browser):
+    import_records(shared_cluster, [make_scan("large", second, note="x" * 100_000)
+                                    for second in range(1, 401)])
+    open_query(browser, shared_cluster, "route=large&since=2027-01-08&live=true", "400 records")
+    import_records(shared_cluster, [make_scan("large", 0), make_scan("large", 401)])
+    wait_for_text(browser, "query-status", "402 records")
+
+
+def test_total_of_a_limited_result_uses_the_time_zone(shared_cluster, browser):
+    import_records(shared_cluster, [make_scan("total", 60 * minute) for minute in range(120)])
+    open_query(browser, shared_cluster,
+               "route=total&time_zone=Europe/Oslo&limit=10&where=time>=2027-01-08 07:30",
+               "The first 10 of 90 matching")
+    submit_query(browser, where="dpot=Oslo")
+    wait_for_text(browser, "query-status", "no column “dpot”")
+
+
+def test_unticked_column_hides_no_other_member(shared_cluster, browser):
+    import_records(shared_cluster, [make_scan("ticked", 0, depot="Oslo", grams=5),
+                                    make_scan("unticked", 0, damage="wet")])
+    open_query(browser, shared_cluster, "route=ticked", "1 record")
+    browser.find_element(By.CSS_SELECTOR, '#column-choices [value="grams"]').click()
+    browser.refresh()
+    wait_for_text(browser, "records", "Oslo")
+    assert list_properties(browser, "#column-choices :not(:checked)[value]", "value") == ["grams"]
+    submit_query(browser, route="unticked")
+    wait_for_text(browser, "records", "wet")
+
+
+def test_heat_map_marks_groups_whose_nodes_have_no_lease(shared_cluster, browser):
+    open_query(browser, shared_cluster, "time_zone=UTC", "Enter a route")
+    wait_for_text(browser, "heat-map-detail", "Buckets: ")
+    browser.execute_script("""
+        const fetchResponse = window.fetch;
+        window.fetch = async (url, options) => {
+          if (!url.startsWith("v1/status")) return fetchResponse(url, options);
+          const status = await (await fetchResponse(url, options)).json();
+          for (const node of status.nodes) node.lease = "expired";
+          return Response.json(status);
+        };""")
+    wait_until(lambda: has_hatched_bar(browser), "the heat map has a hatched bar")
 
 
 def test_refresh_keeps_selected_text(shared_cluster, browser):

@@ -37,7 +37,7 @@ function renderProblems(status) {
     (problem) => createElement("li", { textContent: problem.message }),
     (element, problem) => { element.className = problem.severity; });
   renderTable("unavailable", status.unavailable_ranges, {
-    "Unavailable range": formatRegion,
+    [`Unavailable ranges (${formatCount(status.unavailable_ranges.length)})`]: formatRegion,
     "Waiting for": (range) => range.waiting_for,
   });
 }

@@ -1,6 +1,6 @@
 // The bar chart of a query's counts over time. The server counts, so a limit does not affect it.
 
-import { createElement, fetchBody, formatCount, getElement, setMessage, setText } from "./page.js";
+import { createElement, describeFailure, fetchBody, formatCount, getElement, setMessage, setText } from "./page.js";
 import { createTimeFormatter } from "./times.js";
 
 const MINUTE_MS = 60000;
@@ -41,7 +41,7 @@ function renderBars(bars, interval) {
   }));
   getElement("chart-bars").ariaLabel = `Counts over time. ${summary}`;
   setText(getElement("chart-start"), formatTime(bars[0].time));
-  setText(getElement("chart-end"), bars.length > 1 ? formatTime(bars.at(-1).time) : "");
+  setText(getElement("chart-end"), bars.length > 1 ? `last bar from ${formatTime(bars.at(-1).time)}` : "");
   setMessage("chart-detail", summary, false);
 }
 
@@ -66,7 +66,7 @@ export async function refreshChart(selection, interval, spanMs, signal) {
     else problem = `The chart would have ${formatCount(bars.length)} bars. Choose a longer interval.`;
   } catch (error) {
     if (signal.aborted) return;
-    problem = `The counts are unknown: ${error.message}`;
+    problem = `The counts are unknown. ${describeFailure(error)}`;
   }
   if (problem) setMessage("chart-detail", problem, true);
   getElement("chart-plot").hidden = Boolean(problem);

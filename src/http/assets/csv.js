@@ -3,9 +3,10 @@
 const FORMULA = String.raw`(?:[=@]|[+-](?![\d.]*$))`;
 const ESCAPE_POSITIONS = new RegExp(
   String.raw`^(?='*(?:[\t\r]| *${FORMULA}))|(?<=[;\t\r\n])(?='*[ "]*${FORMULA})`, "g");
+const NUMBER_WITH_EXPONENT = /^[+-][\d.]+[eE][+-]?\d+$/;
 
 function formatCell(text, byteOrderMark) {
-  const escaped = text.replace(ESCAPE_POSITIONS, "'");
+  const escaped = NUMBER_WITH_EXPONENT.test(text) ? text : text.replace(ESCAPE_POSITIONS, "'");
   const needsQuotes = escaped.startsWith(byteOrderMark) || /[",;\0-\x1f]/.test(escaped);
   return needsQuotes ? `"${escaped.replaceAll('"', '""')}"` : escaped;
 }

@@ -40,7 +40,7 @@ async function pollStatus() {
     status = await fetchBody("json", "v1/status");
     [statusTime, pollError] = [Date.now(), null];
     renderCluster(status);
-    markUnavailableRanges(status.unavailable_ranges);
+    markUnavailableRanges(status);
   } catch (error) {
     pollError = error;
   }

@@ -10,6 +10,7 @@ const END_KEY = "\uffff"; // Above every string of bytes.
 const canvas = getElement("heat-map");
 let listing = null; // The columns of the latest buckets, their count and their time.
 let unavailableRanges = [];
+let groupsWithoutLease = new Set();
 let columns = [];
 let pointerX = null;
 
@@ -21,7 +22,8 @@ function groupBuckets(buckets) {
   const size = Math.max(1, Math.ceil(buckets.length / (canvas.parentElement.clientWidth / MIN_COLUMN_PIXELS)));
   return Array.from({ length: Math.ceil(buckets.length / size) }, (_, index) => {
     const group = buckets.slice(index * size, (index + 1) * size);
-    return createColumn(group[0], group.at(-1), sumValues(group, "size_bytes"), sumValues(group, "writes_per_second"));
+    const column = createColumn(group[0], group.at(-1), sumValues(group, "size_bytes"), sumValues(group, "writes_per_second"));
+    return { ...column, groupIds: [...new Set(group.map((bucket) => bucket.group))] };
   });
 }
 
@@ -31,7 +33,8 @@ function addUnavailableRanges(bucketColumns) {
   const ranges = unavailableRanges.map((range) => createColumn(range, range));
   const unlisted = ranges.filter((range) => !bucketColumns.some((column) => overlaps(column, range)));
   return [...bucketColumns, ...unlisted]
-    .map((column) => ({ ...column, isUnavailable: ranges.some((range) => overlaps(column, range)) }))
+    .map((column) => ({ ...column, isUnavailable: ranges.some((range) => overlaps(column, range)) ||
+      column.groupIds.some((id) => groupsWithoutLease.has(id)) }))
     .sort((a, b) => (a.low > b.low) - (a.low < b.low));
 }
 
@@ -76,9 +79,15 @@ function renderHeatMap() {
   renderDetail();
 }
 
-// `ranges` come from /v1/status, which is refreshed more often than the buckets.
-export function markUnavailableRanges(ranges) {
-  unavailableRanges = ranges;
+// `status` is refreshed more often than the buckets. A group whose running nodes all lack a lease
+// has a quorum, but refuses every request.
+export function markUnavailableRanges(status) {
+  unavailableRanges = status.unavailable_ranges;
+  const getHost = (address) => address.split("/")[0];
+  const servingHosts = new Set(status.nodes.filter((node) => node.up && node.lease !== "expired")
+    .map((node) => getHost(node.address)));
+  groupsWithoutLease = new Set(status.group_details
+    .filter((group) => !group.replicas.some((address) => servingHosts.has(getHost(address)))).map((group) => group.id));
   renderHeatMap();
 }
 

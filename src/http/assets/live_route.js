@@ -5,13 +5,15 @@
 // read may be newer than the window, but the next window then marks the same times again.
 
 import { fetchBody, getFieldBytes } from "./page.js";
-import { fetchRows, selectCells } from "./record_set.js";
+import { fetchPages, selectCells } from "./record_set.js";
 import { convertToKeyTime } from "./times.js";
 
 export const MAX_LIVE_ROWS = 100000;
 // Two outdated times are read in one request unless more rows than this lie between them.
 const MAX_GAP_ROWS = 500;
-const MAX_SPAN_ROWS = 5000; // Keeps a request below the size limit of a scan.
+const MAX_SPAN_ROWS = 5000;
+// Dropped rows are read again once the rows are fewer than this share of those that were kept.
+const MIN_KEPT_SHARE = 0.9;
 const KEY_TIME_LENGTH = "2027-01-08T06:00:00.000000Z".length;
 
 // Returns the index of the first of `items` for which `isBefore` is false.
@@ -28,26 +30,30 @@ function findPartitionPoint(items, isBefore) {
 export class LiveRoute {
   columns = [];
   rows = []; // In key order. Each also has `keyTime`, and `arrivalTime` unless the first window had it.
-  isProjected = false;
   readTime = null; // The copy has every write that was acknowledged before it.
   #selection;
   #where;
-  #columnNames;
   #signal;
   #cursor = "";
   #windowStartTime = null;
   #droppedTime = ""; // The rows up to this time were dropped for MAX_LIVE_ROWS.
+  #keptRowCount = 0; // When rows were last dropped.
 
   // `selection` has `route`, `since`, `until` and `time_zone`. Its times must be absolute.
-  constructor(selection, where, columnNames, signal) {
-    [this.#selection, this.#where, this.#columnNames, this.#signal] = [selection, where, columnNames, signal];
+  constructor(selection, where, signal) {
+    [this.#selection, this.#where, this.#signal] = [selection, where, signal];
   }
 
   get hasDroppedRows() {
     return this.#droppedTime !== "";
   }
 
-  // Applies one page. Returns whether any row was outdated, and whether the window is complete. After
+  // Whether so many rows were erased that a new copy would have some of the dropped ones, if they exist.
+  get needsNewCopy() {
+    return this.rows.length < MIN_KEPT_SHARE * this.#keptRowCount;
+  }
+
+  // Applies one page. Returns whether any record has changed, and whether the window is complete. After
   // an error, the next call repeats the page.
   async readPage() {
     this.#windowStartTime ??= new Date();
@@ -58,7 +64,7 @@ export class LiveRoute {
     this.#dropOldestRows();
     this.#cursor = page.cursor;
     if (page.complete) [this.readTime, this.#windowStartTime] = [this.#windowStartTime, null];
-    return { hasChanged: spans.length > 0, isComplete: page.complete };
+    return { hasChanged: [page.records, page.erased, page.lost].some((items) => items.length), isComplete: page.complete };
   }
 
   #listOutdatedTimes({ records, erased, lost }) {
@@ -95,22 +101,23 @@ export class LiveRoute {
 
   async #rereadSpan({ first, last }) {
     const { route, time_zone } = this.#selection;
-    const result = await fetchRows(
+    const pages = await fetchPages(
       { from: `${route}/${first}/`, to: `${route}/${last}0`, require_time: true, time_zone, where: this.#where },
-      this.#columnNames, this.#signal);
-    this.isProjected = result.isProjected;
-    if (result.rows.length) this.columns = [...new Set([...this.columns, ...result.columns])];
-    const indexes = this.columns.map((name) => result.columns.indexOf(name));
-    const timeIndex = result.columns.indexOf("time");
+      this.#signal);
+    this.columns = [...new Set([...this.columns, ...pages.flatMap((page) => (page.rows.length ? page.columns : []))])];
+    const receivedRows = pages.flatMap((page) => {
+      const indexes = this.columns.map((name) => page.columns.indexOf(name));
+      return page.rows.map((row) => selectCells(row, indexes));
+    });
+    const timeIndex = this.columns.indexOf("time");
     const [begin, end] = this.#findRows(first, last);
     // An unchanged row keeps its object, and with that its element and any text selected in it.
     const serializeRow = ({ cells }) => JSON.stringify(cells).replace(/(,"")*]$/, "");
     const previousRows = new Map(this.rows.slice(begin, end).map((row) => [serializeRow(row), row]));
     const arrivalTime = this.readTime && Date.now();
-    const rows = result.rows.map((received) => {
-      const row = selectCells(received, indexes);
+    const rows = receivedRows.map((row) => {
       const text = serializeRow(row);
-      const kept = previousRows.get(text) ?? { keyTime: convertToKeyTime(received.cells[timeIndex]), arrivalTime };
+      const kept = previousRows.get(text) ?? { keyTime: convertToKeyTime(row.cells[timeIndex]), arrivalTime };
       previousRows.delete(text);
       return Object.assign(kept, row);
     });
@@ -121,5 +128,6 @@ export class LiveRoute {
     if (this.rows.length <= MAX_LIVE_ROWS) return;
     this.#droppedTime = this.rows.at(-MAX_LIVE_ROWS - 1).keyTime;
     this.rows = this.rows.slice(this.#findRows("", this.#droppedTime)[1]);
+    this.#keptRowCount = this.rows.length;
   }
 }

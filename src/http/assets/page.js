@@ -2,6 +2,11 @@
 // only through textContent.
 
 const MAX_UNWRAPPED_CHARACTERS = 32;
+const ERROR_SENTENCES = {
+  unavailable: "Some of these records cannot be reached right now. Try again shortly.",
+  overloaded: "The cluster is too busy to answer. Try again shortly.",
+  permission_denied: "You do not have permission to read these records.",
+};
 
 export const getElement = (id) => document.getElementById(id);
 export const formatCount = (count) => count.toLocaleString("en");
@@ -11,6 +16,11 @@ export function formatBytes(bytes) {
   const exponent = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
   const unit = ["B", "KiB", "MiB", "GiB", "TiB"][exponent];
   return `${(bytes / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${unit}`;
+}
+
+export function describeFailure({ code, message }) {
+  const sentence = ERROR_SENTENCES[code] ?? message[0].toUpperCase() + message.slice(1);
+  return sentence.endsWith(".") ? sentence : `${sentence}.`;
 }
 
 export function formatField(object, name) {

@@ -2,17 +2,15 @@
 
 import { hideChart, refreshChart } from "./count_chart.js";
 import { LiveRoute, MAX_LIVE_ROWS } from "./live_route.js";
-import { fetchBody, formatCount, formatQueryString, getElement, refreshRepeatedly, setMessage } from "./page.js";
+import {
+  describeFailure, fetchBody, formatCount, formatQueryString, getElement, refreshRepeatedly, setMessage,
+} from "./page.js";
 import { fillFormFromUrl, readForm } from "./query_form.js";
 import { fetchRows } from "./record_set.js";
 import { clearRows, showRows, startColumnChoices } from "./result_view.js";
 import { convertToKeyTime, formatDate, getResolvedTimes } from "./times.js";
 
-const ERROR_SENTENCES = {
-  unavailable: "Some of these records cannot be reached right now, so none are shown. Try again shortly.",
-  overloaded: "The cluster is too busy to answer. Try again shortly.",
-  permission_denied: "You do not have permission to read these records.",
-};
+const SAMPLE_ROWS = 100;
 const LIVE_POLL_DELAY_MS = 1000;
 const LIVE_CHART_DELAY_MS = 5000;
 const MAX_LIVE_AGE_MS = 5000;
@@ -23,13 +21,8 @@ const form = getElement("query");
 // Cancels the latest query. A browser has only six connections to a server.
 let queryController = new AbortController();
 let submittedSearch = null;
-// Of the latest query: `query`, and once it has them `result`, `showResult` and `drawChart`.
+// Of the latest query: `query`, and once it has them `showResult` and `drawChart`.
 let current = {};
-
-function formatError({ code, message }) {
-  const sentence = ERROR_SENTENCES[code] ?? message[0].toUpperCase() + message.slice(1);
-  return sentence.endsWith(".") ? sentence : `${sentence}.`;
-}
 
 function describeCount(count, query, description) {
   const noun = `${query.where.length ? "matching " : ""}${count === 1 ? "record" : "records"}`;
@@ -67,6 +60,16 @@ function measureSpanMs({ columns, rows }) {
 // Replaces the times by the keys that they resolved to, since "2h ago" would now mean other keys.
 const pinRange = ({ from, from_base64, to, to_base64 }) => ({ from, from_base64, to, to_base64 });
 
+// A mistyped column matches nothing. Returns a sentence that names it, or "".
+async function describeAbsentColumns(range, where, signal) {
+  const names = where.flatMap((text) => text.match(/^\s*(?:value\.)?([^"=!<>]+?)\s*[=!<>]/)?.[1] ?? []);
+  const sample = names.length && await fetchRows({ ...range, limit: SAMPLE_ROWS }, signal).catch(() => null);
+  if (!sample?.count) return "";
+  const knownNames = ["key", "value", ...sample.columns.map((name) => name.replace(/^value\./, ""))];
+  const name = names.find((name) => !knownNames.includes(name));
+  return name ? ` The first records have no column “${name}”, but ${sample.columns.join(", ")}.` : "";
+}
+
 function startChart(selection, getSpanMs, signal) {
   const { query } = current;
   let chartController = new AbortController();
@@ -90,13 +93,13 @@ async function searchOnce(query, onResolved, showStatus, signal) {
   const require_time = Boolean(since || until || (reverse && limit));
   const readTime = new Date();
   const result = await fetchRows({ route, prefix, since, until, time_zone, where, limit, reverse, require_time },
-    query.column, signal);
+    signal);
   signal.throwIfAborted();
   const timeIndex = result.columns.indexOf("time");
   if (needsSorting) result.rows = sortNewestFirst(result.rows, timeIndex);
   else if (reverse) result.rows.sort((a, b) => !a.cells[timeIndex] - !b.cells[timeIndex]);
   const times = onResolved(result);
-  Object.assign(current, { result, showResult: () => showRows(result, query, Object.values(times)) });
+  current.showResult = () => showRows(result, query, Object.values(times));
   const description = current.showResult()(result.description ?? "");
   setMessage("read-time", `Read at ${formatDate(readTime, time_zone)}.`, false);
 
@@ -104,12 +107,13 @@ async function searchOnce(query, onResolved, showStatus, signal) {
   const countText = describeCount(result.count, query, description);
   const part = reverse ? "The last" : "The first";
   showStatus(isComplete ? countText : `${part} ${countText}`);
+  if (!result.count) return showStatus(countText + await describeAbsentColumns(pinRange(result), where, signal));
   if (!route && !prefix) return; // Counting would read the whole cluster.
   const spanMs = isComplete ? measureSpanMs(result) : undefined;
   if (spanMs !== -Infinity) startChart(pinRange(result), () => spanMs, signal)();
   if (isComplete) return;
-  const total = await fetchBody("json", "v1/records", { ...pinRange(result), where, require_time, count: true }, { signal })
-    .catch(() => null);
+  const total = await fetchBody("json", "v1/records", { ...pinRange(result), where, time_zone, require_time, count: true },
+    { signal }).catch(() => null);
   showStatus(total ? `${part} ${formatCount(result.count)} of ${describeCount(total.count, query, description)}` :
     `${part} ${countText} The total is unknown.`);
 }
@@ -122,27 +126,31 @@ async function followRoute(query, onResolved, showStatus, signal) {
   const range = await fetchBody("json", "v1/records", { route, since: query.since, until, time_zone, where, limit: "0" }, { signal });
   signal.throwIfAborted();
   const times = onResolved(range);
-  const live = new LiveRoute({ route, time_zone, ...times }, where, query.column, signal);
+  const createCopy = () => new LiveRoute({ route, time_zone, ...times }, where, signal);
+  let copy = createCopy();
+  let live = { rows: [] }; // What `copy` had when its latest window was complete.
+  let absentColumnsText = "";
   const showResult = () => {
     const rows = live.rows.slice(-limit).reverse();
     const description = showRows({ columns: live.columns, rows }, query, Object.values(times))(range.description);
     const part = rows.length < live.rows.length ? `The last ${formatCount(rows.length)} of ` : "";
-    showStatus(part + describeCount(live.rows.length, query, description) +
+    showStatus(part + describeCount(live.rows.length, query, description) + (rows.length ? "" : absentColumnsText) +
       (live.hasDroppedRows ? ` Older ones are omitted; the live view keeps ${formatCount(MAX_LIVE_ROWS)}.` : ""));
   };
-  Object.assign(current, { result: live, showResult });
+  current.showResult = showResult;
 
   let failure = null;
   const showAge = () => {
     if (signal.aborted) return clearInterval(ageTimer);
-    if (!live.readTime) return setMessage("read-time", failure?.message ?? "Still reading the range…", Boolean(failure));
+    if (!live.readTime) return showStatus(failure ? describeFailure(failure) : "Still reading the range…", Boolean(failure));
     const time = formatDate(live.readTime, time_zone);
     const isStale = Boolean(failure) || Date.now() - live.readTime > MAX_LIVE_AGE_MS;
-    setMessage("read-time", isStale ? `Not current: last read at ${time}. Retrying. ${failure?.message ?? ""}` :
+    setMessage("read-time", isStale ? `Not current: last read at ${time}. Retrying. ${failure ? describeFailure(failure) : ""}` :
       `Live, newest first. Read at ${time}.`, isStale);
   };
   const ageTimer = setInterval(showAge, LIVE_POLL_DELAY_MS);
   let isChartOutdated = false;
+  let hasUnshownChanges = false;
   const drawChart = startChart(pinRange(range), () => (live.hasDroppedRows ? undefined : measureSpanMs(live)), signal);
   refreshRepeatedly(async () => {
     if (!isChartOutdated || !live.readTime) return;
@@ -152,14 +160,19 @@ async function followRoute(query, onResolved, showStatus, signal) {
   }, () => LIVE_POLL_DELAY_MS / 4, signal);
   await refreshRepeatedly(async () => {
     try {
+      if (copy.needsNewCopy) copy = createCopy();
+      const isFirstWindow = !copy.readTime;
       for (let page = {}; !page.isComplete;) {
-        const isFirstWindow = !live.readTime;
-        page = await live.readPage();
+        page = await copy.readPage();
         signal.throwIfAborted();
-        if (page.hasChanged || isFirstWindow) showResult();
-        isChartOutdated ||= page.hasChanged || Boolean(failure);
-        failure = null;
+        hasUnshownChanges ||= page.hasChanged || isFirstWindow;
       }
+      live = { rows: copy.rows, columns: copy.columns, readTime: copy.readTime, hasDroppedRows: copy.hasDroppedRows };
+      if (isFirstWindow && !live.rows.length) absentColumnsText = await describeAbsentColumns(pinRange(range), where, signal);
+      signal.throwIfAborted();
+      if (hasUnshownChanges) showResult();
+      isChartOutdated ||= hasUnshownChanges || Boolean(failure);
+      [hasUnshownChanges, failure] = [false, null];
     } catch (error) {
       failure = error;
     }
@@ -181,7 +194,7 @@ async function runQuery(query, pinsUrl = false) {
   try {
     await (query.live ? followRoute : searchOnce)(query, onResolved, showStatus, signal);
   } catch (error) {
-    showStatus(formatError(error), true);
+    showStatus(describeFailure(error), true);
   }
 }
 
@@ -194,19 +207,19 @@ function loadQueryFromUrl() {
 
 function selectColumns(column) {
   updateQuery({ column });
-  const { query, result, showResult } = current;
-  const hasColumns = !result.isProjected || (column.length && column.every((name) => result.columns.includes(name)));
-  if (hasColumns) showResult();
-  else runQuery(query);
+  current.showResult();
 }
 
 export function startQueryForm() {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const search = `?${formatQueryString(readForm())}`;
+    const query = readForm();
+    // Other records may have other members, which the ticked columns would hide.
+    if (query.route !== current.query?.route || query.prefix !== current.query?.prefix) query.column = [];
+    const search = `?${formatQueryString(query)}`;
     if (search !== location.search && search !== submittedSearch) history.pushState(null, "", search);
     submittedSearch = search;
-    runQuery(readForm(), true);
+    runQuery(query, true);
   });
   form.elements.live.addEventListener("change", () => form.elements.route.value && form.requestSubmit());
   form.elements.interval.addEventListener("change", ({ target }) => {

@@ -3,20 +3,34 @@
 
 import { fetchBody } from "./page.js";
 
-// The parameter `columns` is split at commas, its names are trimmed, and "all" is no name.
-const canRequestColumn = (name) => name !== "all" && name === name.trim() && /^[^,\0]+$/.test(name);
-
-// Returns the API's result with such rows. It has all columns if `columnNames` is empty, and
-// otherwise at least those and "time".
-export async function fetchRows(parameters, columnNames, signal) {
-  const isProjected = columnNames.length > 0 && columnNames.every(canRequestColumn);
-  const columns = isProjected ? [...new Set([...columnNames, "time"])].join(",") : "all";
-  const result = await fetchBody("json", "v1/records", { ...parameters, columns, cells: "text" }, { signal });
+// Returns the API's result with such rows, and with all columns: `key` and `value` then show only
+// what the others do not, and a column that is not ticked can still be offered.
+export async function fetchRows(parameters, signal) {
+  const result = await fetchBody("json", "v1/records", { ...parameters, columns: "all", cells: "text" }, { signal });
   const rows = result.rows.map((cells) => ({ cells }));
   for (const { row, column, value_base64 } of result.binary_cells ?? []) {
     (rows[row].binaryCells ??= new Map()).set(column, value_base64);
   }
-  return { ...result, rows, isProjected };
+  return { ...result, rows };
+}
+
+const FIRST_PAGE_ROWS = 1024;
+
+// Returns the results that together have the rows of `parameters`: one, unless that is too large.
+export async function fetchPages(parameters, signal) {
+  const pages = [];
+  for (let limit; parameters;) {
+    try {
+      pages.push(await fetchRows({ ...parameters, limit }, signal));
+    } catch (error) {
+      if (!error.message.includes("the result exceeds") || limit === 1) throw error;
+      limit = limit ? limit / 4 : FIRST_PAGE_ROWS;
+      continue;
+    }
+    const next = new URLSearchParams(pages.at(-1).next ?? "");
+    parameters = next.size ? Object.fromEntries([...next.keys()].map((name) => [name, next.getAll(name)])) : null;
+  }
+  return pages;
 }
 
 // Returns the cells of `row` at `indexes`, as a row. A cell is empty if its index is out of range.
