@@ -12,7 +12,6 @@ then arrives counts as its part.
 SIGINT, SIGTERM and SIGHUP end the input after one more read, which takes what the pipe holds. The import stores the complete rows, names the last line, and
 then ends by that signal, so that a shell loop stops too. A second signal ends it at once, with a message. One within 500 ms does not count, because `timeout` sends two.
 
-**Limit:** A row inside an open quoted cell is not complete, so a stray quote holds back the rows after it, up to 8 MiB. A signal discards them, and the
-message names the first. It used to name only the last line that was read, from which a user would have resumed.
+A stray quote is in [its own file](signal-discards-rows-after-stray-quote.md).
 
 **Tests:** `PipedImportTest`, `LineReaderTest.LinesDoNotDependOnWhereTheInputPauses`, and `tests/cluster/test_import_summary.py`.

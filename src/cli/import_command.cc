@@ -149,6 +149,8 @@ void AddImportCommand(Command& root) {
                     "What to do with the ' that a CSV export puts before a formula");
   command.AddFlag("--multiline-cells", &options.csv.accepts_multiline_cells,
                   "Accept a quoted CSV cell whose lines resemble rows");
+  command.AddFlag("--single-header", &options.csv.has_single_header,
+                  "Store a CSV row that has column names, instead of taking it for a header");
   command.AddFlag("--overwrite", &options.overwrite, "Replace the values of existing keys");
   command.AddFlag("--skip-invalid", &options.skip_invalid, "Report invalid lines and continue");
   command.AddFlag("--dry-run", &arguments->dry_run, "Print the records instead of storing them");

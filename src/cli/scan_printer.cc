@@ -183,6 +183,7 @@ class TableFormatter {
     return Status::Ok();
   }
 
+  bool has_header() const { return is_csv_ || is_table_; }
   bool has_printed() const { return has_printed_; }
 
  private:
@@ -240,7 +241,7 @@ class ColumnPrinter final : public ScanPrinter {
   }
 
   Status PrintWithheldRows(bool has_more_records) {
-    encoder_.FixColumns(has_more_records);
+    if (formatter_.has_header()) encoder_.FixColumns(has_more_records);
     return formatter_.PrintRows(encoder_.names(), encoder_.TakeOutputs());
   }
 

@@ -13,6 +13,8 @@ namespace rpstore {
 
 using CsvRow = std::vector<std::string>;
 
+inline constexpr std::string_view kCsvDelimiters = ",;\t|";
+
 struct CsvDialect {
   char delimiter = ',';
   bool trims_spaces = false;  // Around cells. RFC 4180 keeps them.

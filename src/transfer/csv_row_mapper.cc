@@ -1,6 +1,6 @@
 #include "transfer/csv_row_mapper.h"
 
-#include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
@@ -16,6 +16,10 @@
 namespace rpstore {
 namespace {
 
+// Longer text is not compared with the column names.
+constexpr std::size_t kMaxNameBytes = 1024;
+constexpr std::size_t kMaxHeaderBytes = 64 * kMaxNameBytes;
+
 // Makes "Scanned At", "scanned_at" and "SCANNED-AT" equal, and "@time" equal to its escaped form.
 std::string NormalizeName(std::string_view name) {
   std::string normalized(TrimCell(name));
@@ -24,6 +28,8 @@ std::string NormalizeName(std::string_view name) {
   absl::AsciiStrToLower(&normalized);
   return normalized;
 }
+
+bool HasDigit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
 
 Status DecodeCell(const std::string& name, std::string& cell) {
   Result<std::string> bytes = DecodeBase64Field(name, cell);
@@ -52,10 +58,16 @@ std::size_t CountCellsWithoutBlankTail(const CsvRow& row) {
   return count;
 }
 
-CsvRowMapper::CsvRowMapper(CsvRow names, const ColumnMapping& mapping,
-                           FormulaEscapes formula_escapes)
+std::size_t CountFilledCells(const CsvRow& row) {
+  return std::ranges::count_if(row,
+                               [](const std::string& cell) { return !TrimCell(cell).empty(); });
+}
+
+CsvRowMapper::CsvRowMapper(CsvRow names, const ColumnMapping& mapping, const CsvOptions& options)
     : names_(std::move(names)),
-      formula_escapes_(formula_escapes),
+      formula_escapes_(options.formula_escapes),
+      has_single_header_(options.has_single_header),
+      may_be_exported_(MapsExportedRows(mapping)),
       time_options_(mapping.time),
       key_or_route_(*FindColumn(mapping.route_column.value_or(mapping.key_column))),
       date_(FindColumn(mapping.date_column)),
@@ -98,19 +110,28 @@ Status CsvRowMapper::CheckHeader() const {
 
 bool CsvRowMapper::IsDataRow(const CsvRow& row) const {
   const std::size_t cell_count = CountCellsWithoutBlankTail(row);
+  if (has_single_header_) return cell_count > 0;
   return cell_count > 0 &&
          !std::equal(names_.begin(), names_.end(), row.begin(), row.begin() + cell_count,
                      [](const auto& name, const auto& cell) { return name == TrimCell(cell); });
 }
 
 Result<InputRecord> CsvRowMapper::MapRow(CsvRow row) {
+  // A header has no valid time, so a row that has one needs no comparison with the names.
+  Result<InputRecord> record;
+  if (time_ && (record = MapDataRow(row))) return record;
+  if (Status status = CheckIsNoHeader(row); !status.ok()) return MakeError(std::move(status));
+  return time_ ? std::move(record) : MapDataRow(row);
+}
+
+Result<InputRecord> CsvRowMapper::MapDataRow(CsvRow& row) {
   if (!HasAllCells(row) || CountCellsWithoutBlankTail(row) > names_.size()) {
     return MakeError(StatusCode::kInvalidArgument, "the row has {} cells but the header has {}",
                      row.size(), names_.size());
   }
-  if (Status status = CheckIsNoHeader(row); !status.ok()) return MakeError(std::move(status));
   if (Status status = ResolveFormulaEscapes(row); !status.ok()) return MakeError(std::move(status));
   std::string value = value_ ? row[*value_] : FormatAsJson(row);
+  if (may_be_exported_) exported_row_decoder_.RestoreValue(value);
   Status status = is_value_base64_ ? DecodeCell("value", value) : Status::Ok();
   if (status.ok() && is_key_base64_) status = DecodeCell("key", row[key_or_route_]);
   if (status.ok() && is_id_base64_) status = DecodeCell("id", row[*id_]);
@@ -139,6 +160,15 @@ bool CsvRowMapper::MayBeRow(const CsvRow& cells) const {
   return HasAllCells(cells) && CountCellsWithoutBlankTail(cells) <= names_.size();
 }
 
+bool CsvRowMapper::ResemblesRow(const CsvRow& cells) const {
+  const auto is_filled = [&](std::optional<std::size_t> index) {
+    return !index || (*index < cells.size() && !TrimCell(cells[*index]).empty());
+  };
+  if (!is_filled(key_or_route_) || !is_filled(time_) || !is_filled(id_)) return false;
+  if (CountFilledCells(cells) < std::min<std::size_t>(names_.size(), 2)) return false;
+  return HasAllCells(cells) && (!time_ || HasDigit(cells[*time_]));
+}
+
 bool CsvRowMapper::MayEncloseRows(const CsvRow& row, char delimiter) const {
   const auto end = row.begin() + std::min(row.size(), names_.size());
   for (auto cell = row.begin(); cell != end; ++cell) {
@@ -162,20 +192,42 @@ bool CsvRowMapper::MayEncloseRows(const CsvRow& row, char delimiter) const {
 }
 
 Status CsvRowMapper::CheckIsNoHeader(const CsvRow& row) const {
+  if (has_single_header_) return Status::Ok();
   CsvRow names;
-  for (std::size_t index = 0; index < names_.size(); ++index) {
-    std::string name = NormalizeName(row[index]);
-    if (!absl::c_linear_search(normalized_names_, name)) return Status::Ok();
-    names.push_back(std::move(name));
+  for (const std::string& cell : row) {
+    if (HasAllCells(row)) {
+      names.push_back(cell.size() <= kMaxNameBytes ? NormalizeName(cell) : "");
+      continue;
+    }
+    for (const absl::string_view part :
+         absl::StrSplit(absl::string_view(cell).substr(0, kMaxHeaderBytes),
+                        absl::ByAnyChar(std::string(kCsvDelimiters)))) {
+      names.push_back(NormalizeName({part.data(), part.size()}));
+    }
   }
-  if (names == normalized_names_) {
+  names.resize(CountCellsWithoutBlankTail(names));
+  if (HasAllCells(row) && names == normalized_names_) {
     return {StatusCode::kInvalidArgument,
-            "the row repeats the header in another spelling; remove it, or rename a column"};
+            "the row repeats the header in another spelling; remove it, or pass --single-header if "
+            "it is data"};
   }
-  if (!std::ranges::is_permutation(names, normalized_names_)) return Status::Ok();
+  const absl::flat_hash_set<std::string> name_set(names.begin(), names.end());
+  const auto has_name = [&](std::optional<std::size_t> index) {
+    return !index ||
+           (!normalized_names_[*index].empty() && name_set.contains(normalized_names_[*index]));
+  };
+  std::size_t name_count = 0;
+  for (std::size_t index = 0; index < names_.size(); ++index) name_count += has_name(index) ? 1 : 0;
+  const bool has_key_names =
+      has_name(key_or_route_) && has_name(date_) && has_name(time_) && has_name(id_);
+  // One name can be data, as in `P1,parcel` below `parcel,kind`. A key usually has a digit.
+  const bool is_header = name_count == 1 ? has_key_names && !(key_or_route_ < row.size() &&
+                                                              HasDigit(row[key_or_route_]))
+                                         : has_key_names || 2 * name_count >= names_.size();
+  if (!is_header) return Status::Ok();
   return MakeAmbiguityStatus(
-      "the row is a header with another order of the columns; import the "
-      "rows from here on separately");
+      "the row is a header that differs from the first; import the rows from here on separately, "
+      "or pass --single-header if it is data");
 }
 
 bool CsvRowMapper::IsMappedColumn(std::size_t index) const {

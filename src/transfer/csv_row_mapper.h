@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "transfer/csv_parser.h"
+#include "transfer/exported_row.h"
 #include "transfer/record_input.h"
 
 namespace rpstore {
@@ -13,11 +14,12 @@ namespace rpstore {
 // from it only in case, whitespace, '_' and '-'. "key" and "value" fall back on their base64 forms.
 std::vector<std::size_t> FindColumns(const CsvRow& names, const std::string& name);
 std::size_t CountCellsWithoutBlankTail(const CsvRow& row);
+std::size_t CountFilledCells(const CsvRow& row);
 
 // Converts the rows below one header to records.
 class CsvRowMapper {
  public:
-  CsvRowMapper(CsvRow names, const ColumnMapping& mapping, FormulaEscapes formula_escapes);
+  CsvRowMapper(CsvRow names, const ColumnMapping& mapping, const CsvOptions& options);
 
   // Returns an error if a name that the records would store is ambiguous.
   Status CheckHeader() const;
@@ -30,12 +32,16 @@ class CsvRowMapper {
 
   // Returns HasValidTime, or without a time column whether `cells` fill exactly the columns.
   bool MayBeRow(const CsvRow& cells) const;
+  // Returns whether `cells` are more than a title: they fill the columns of the key and at least
+  // two in all, although their time may be invalid.
+  bool ResemblesRow(const CsvRow& cells) const;
   // Returns whether a cell of `row` would span several rows if its two quotes were stray.
   bool MayEncloseRows(const CsvRow& row, char delimiter) const;
 
  private:
   bool HasAllCells(const CsvRow& row) const { return row.size() >= names_.size(); }
-  // Concatenated files may spell or order their columns differently.
+  Result<InputRecord> MapDataRow(CsvRow& row);
+  // Concatenated files may name, order or delimit their columns differently.
   Status CheckIsNoHeader(const CsvRow& row) const;
   bool IsMappedColumn(std::size_t index) const;
   Status ResolveFormulaEscapes(CsvRow& row) const;
@@ -44,6 +50,8 @@ class CsvRowMapper {
 
   const CsvRow names_;
   const FormulaEscapes formula_escapes_;
+  const bool has_single_header_;
+  const bool may_be_exported_;
   const TimeParsingOptions time_options_;
   // Column indexes.
   const std::size_t key_or_route_;
@@ -58,6 +66,7 @@ class CsvRowMapper {
   CsvRow normalized_names_;
   std::vector<std::string> member_prefixes_;  // The JSON text before each cell.
   std::string json_buffer_;
+  ExportedRowDecoder exported_row_decoder_;
 };
 
 }  // namespace rpstore

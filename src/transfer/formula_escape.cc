@@ -17,6 +17,17 @@ std::string_view SkipAnyOf(std::string_view text, std::string_view characters) {
   return text.substr(std::min(text.find_first_not_of(characters), text.size()));
 }
 
+// UnescapeFormulas still removes a ' before such a number, which exports of 0.7.0 have.
+bool IsSignedNumberWithExponent(std::string_view cell) {
+  if (!cell.starts_with('-') && !cell.starts_with('+')) return false;
+  std::string_view exponent = SkipAnyOf(cell.substr(1), "0123456789.");
+  if (exponent.size() + 1 == cell.size() ||
+      !(exponent.starts_with('e') || exponent.starts_with('E')))
+    return false;
+  exponent.remove_prefix(exponent.find_first_of("+-") == 1 ? 2 : 1);
+  return !exponent.empty() && SkipAnyOf(exponent, "0123456789").empty();
+}
+
 // The result is the same before and after `cell` is escaped.
 bool NeedsEscape(std::string_view cell, std::size_t offset) {
   std::string_view text = SkipAnyOf(cell.substr(offset), "'");
@@ -47,6 +58,7 @@ std::optional<std::string> EditFormulas(std::string_view cell, Editor edit) {
 }  // namespace
 
 std::optional<std::string> EscapeFormulas(std::string_view cell) {
+  if (IsSignedNumberWithExponent(cell)) return std::nullopt;
   return EditFormulas(cell, [](std::string& result, std::size_t /*offset*/) {
     result += '\'';
     return 0;

@@ -3,6 +3,7 @@
 
 #include "base/error.h"
 #include "protocol/json_bytes.h"
+#include "transfer/exported_row.h"
 #include "transfer/json_object_parser.h"
 #include "transfer/parallel_parsing.h"
 #include "transfer/record_input.h"
@@ -92,7 +93,7 @@ Result<InputRecord> ParseRecord(JsonObjectParser& object, std::string_view line,
 class JsonRecordParser final : public RecordParser {
  public:
   JsonRecordParser(const LineReader& lines, const ColumnMapping& mapping)
-      : lines_(lines), mapping_(mapping) {}
+      : lines_(lines), mapping_(mapping), may_be_exported_(MapsExportedRows(mapping)) {}
 
   Status ParseLine(std::uint64_t line_number, std::string_view line,
                    const RecordSink& sink) override {
@@ -100,13 +101,18 @@ class JsonRecordParser final : public RecordParser {
       return sink(line_number, MakeError(std::move(status)));
     }
     const std::string_view text = TrimCell(line);
-    return text.empty() ? Status::Ok() : sink(line_number, ParseRecord(object_, text, mapping_));
+    if (text.empty()) return Status::Ok();
+    Result<InputRecord> record = ParseRecord(object_, text, mapping_);
+    if (record && may_be_exported_) exported_row_decoder_.RestoreValue(record->value);
+    return sink(line_number, std::move(record));
   }
 
  private:
   const LineReader& lines_;
   const ColumnMapping& mapping_;
+  const bool may_be_exported_;
   JsonObjectParser object_;
+  ExportedRowDecoder exported_row_decoder_;
 };
 
 }  // namespace

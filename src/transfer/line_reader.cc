@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/utf8.h"
 
 namespace rpstore {
 namespace {
@@ -52,8 +53,16 @@ Result<LineReader> LineReader::Create(InputStream input, const std::string& enco
     return MakeError(StatusCode::kInvalidArgument,
                      "unknown --encoding \"{}\"; `iconv --list` shows the valid names", encoding);
   }
-  return LineReader(std::move(input), encoding, Converter(converter, iconv_close),
+  LineReader reader(std::move(input), encoding, Converter(converter, iconv_close),
                     MeasureCodeUnit(encoding));
+  std::string mark(kByteOrderMark);
+  char* mark_bytes = mark.data();
+  std::size_t mark_size = mark.size();
+  if (reader.Convert(&mark_bytes, &mark_size) == 0 && reader.decoded_ != kByteOrderMark)
+    reader.misdecoded_mark_ = reader.decoded_;
+  iconv(converter, nullptr, nullptr, nullptr, nullptr);  // Resets its state.
+  reader.decoded_.clear();
+  return reader;
 }
 
 Result<std::string_view> LineReader::ReadLine() {
@@ -80,6 +89,12 @@ Result<std::string_view> LineReader::ReadLine() {
                        line_number_);
     }
     lacks_final_line_end_ = line.find_first_not_of(" \t") != std::string_view::npos;
+  }
+  if (!misdecoded_mark_.empty() && line.starts_with(misdecoded_mark_)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "line {}: a byte order mark shows that the text from here on is UTF-8, not "
+                     "{}; import it without --encoding",
+                     line_number_, encoding_);
   }
   if (line_number_ == 1 && line.starts_with(kByteOrderMark)) {
     line.remove_prefix(kByteOrderMark.size());
@@ -125,7 +140,7 @@ bool LineReader::EndLineAtCarriageReturn() {
 }
 
 Status LineReader::ValidateLine(std::string_view line) const {
-  if (line.find(kInvalidUnitMarker) != std::string_view::npos) {
+  if (!IsValidUtf8(line) && line.size() <= kMaxImportLineBytes) {
     return MakeStatus(StatusCode::kInvalidArgument,
                       "the text is not {}; pass the file's --encoding, such as windows-1252 or "
                       "utf-16, or save a workbook as CSV first",

@@ -65,6 +65,7 @@ class LineReader {
   std::string encoding_;
   Converter converter_;
   std::size_t code_unit_bytes_;
+  std::string misdecoded_mark_;  // What another encoding makes of the byte order mark of UTF-8.
   std::string undecoded_;
   std::string decoded_;
   std::size_t offset_ = 0;         // Of the next line in `decoded_`.

@@ -120,6 +120,7 @@ Status ParseLinesInParallel(LineReader& lines,
     }
   } while (!chunks.empty() || state == InputState::kActive);
   if (const auto line_number = parser->GetOpenRecordLineNumber(); line_number && !state) {
+    if (parser->AreOpenLinesRecords() && parser->ReportOpenRecord(sink).ok()) return state.error();
     return state.error().AddContext(fmt::format(
         "nothing from line {} on is stored, since the input stopped inside a quoted cell",
         *line_number));

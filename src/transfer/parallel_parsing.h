@@ -21,6 +21,8 @@ class RecordParser {
   // Returns the first line of the record that has begun and not ended, if any.
   virtual std::optional<std::uint64_t> GetOpenRecordLineNumber() const { return std::nullopt; }
   bool HasOpenRecord() const { return GetOpenRecordLineNumber().has_value(); }
+  // Returns whether the open record has several lines, and each would be a record by itself.
+  virtual bool AreOpenLinesRecords() const { return false; }
   // Reports to `sink` that the input ended inside the open record.
   virtual Status ReportOpenRecord(const RecordSink& /*sink*/) { return Status::Ok(); }
 };

@@ -34,6 +34,8 @@ struct CsvOptions {
   // Accepts a quoted cell whose lines would also be rows if its two quotes were stray.
   bool accepts_multiline_cells = false;
   FormulaEscapes formula_escapes = FormulaEscapes::kRefuse;
+  // Every row below the header is data, even if it has column names.
+  bool has_single_header = false;
 };
 
 // Marks the error of a line that has two valid readings, so that skipping it would be a guess.

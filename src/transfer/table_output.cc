@@ -88,11 +88,11 @@ std::string FormatCsvRows(const CellTable& table, absl::TimeZone zone) {
   const std::size_t last_column = table.column_count() - 1;
   return FormatCells(
       table, zone, 1, [=](Cell cell, std::size_t /*row*/, std::size_t column, TextWriter& writer) {
+        if (cell.IsNull()) cell = {};
         // Readers skip an empty line.
         if (last_column == 0 && cell.text().empty()) writer.Append("\"\"");
         const bool needs_no_escape =
-            cell.type() == CellType::kTime || cell.type() < CellType::kNumber ||
-            (cell.type() == CellType::kNumber && !cell.text().starts_with('-'));
+            cell.type() == CellType::kTime || cell.type() <= CellType::kNumber;
         needs_no_escape ? writer.Append(cell.text()) : writer.AppendCsvCell(cell.text());
         writer.Append(column == last_column ? '\n' : ',');
       });
@@ -105,6 +105,7 @@ JsonRows FormatJsonRows(const CellTable& table, absl::TimeZone zone, JsonCells c
       table, zone, 3, [&](Cell cell, std::size_t row, std::size_t column, TextWriter& writer) {
         if (column == 0) writer.Append(",\n[");
         if (cells == JsonCells::kText && cell.type() != CellType::kTime) {
+          if (cell.IsNull()) cell = {};
           cell = {cell.type() <= CellType::kPlainString ? CellType::kPlainString : CellType::kBytes,
                   cell.text()};
         }

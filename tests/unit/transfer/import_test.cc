@@ -8,6 +8,7 @@
 #include <set>
 
 #include "transfer/record_output.h"
+#include "unit/transfer/import_preview.h"
 #include "unit/transfer/text_file.h"
 
 namespace rpstore {
@@ -17,25 +18,6 @@ using std::string_literals::operator""s;  // NOLINT(misc-unused-using-decls)
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Pair;
-
-struct Preview {
-  std::vector<std::pair<std::string, std::string>> records;
-  std::string error;
-  ImportSummary summary;
-};
-
-Preview PreviewText(std::string_view text, const ImportOptions& options) {
-  const TextFile file(text);
-  Preview preview;
-  const ImportSummary summary =
-      PreviewImport(file.OpenStream(), options, [&](const InputRecord& record) {
-        preview.records.emplace_back(record.key, record.value);
-        return Status::Ok();
-      });
-  preview.error = summary.status.message();
-  preview.summary = summary;
-  return preview;
-}
 
 const ImportOptions kCsv{.format = ImportFormat::kCsv};
 const ImportOptions kJsonLines{.format = ImportFormat::kJsonLines};
@@ -191,7 +173,7 @@ TEST(CsvImportTest, ReportsCoverTitlesAndAllLinesOfAnInvalidRow) {
   std::vector<std::string> reports;
   ImportOptions options{.format = ImportFormat::kCsv, .skip_invalid = true};
   options.report_line = [&](const Status& error) { reports.push_back(error.message()); };
-  EXPECT_THAT(PreviewText("a,1\nkey,value\n,\"1\nx,y\n\"\nb,2\n", options).records,
+  EXPECT_THAT(PreviewText("Title,\nkey,value\n,\"1\nx,y\n\"\nb,2\n", options).records,
               ElementsAre(Pair("b", "2")));
   EXPECT_THAT(reports, ElementsAre(HasSubstr("above the header on line 2"),
                                    HasSubstr("line 3: in the row that ends on line 5")));

@@ -82,6 +82,26 @@ TEST(PipedImportTest, InterruptionDeliversEveryCompleteRowAndNoOther) {
   }
 }
 
+TEST(PipedImportTest, InterruptionDeliversTheRowsAfterAStrayQuote) {
+  for (const ColumnMapping& mapping :
+       {ColumnMapping{.key_column = "id"},
+        ColumnMapping{.route_column = "route", .time_column = "time", .id_column = "id"}}) {
+    Pipe pipe;
+    const Pipe interrupt;
+    pipe.WriteText(
+        "route,time,id,note\nR1,2027-01-08T06:00Z,P1,\"stray\n"
+        "R1,2027-01-08T06:00Z,P2,a\n\nR1,2027-01-08T06:00Z,P3,b\n");
+    interrupt.WriteText("signal");
+    const ImportSummary summary =
+        PreviewImport(InputStream(pipe.read_descriptor(), interrupt.read_descriptor()),
+                      {.format = ImportFormat::kCsv, .mapping = mapping, .skip_invalid = true},
+                      [](const InputRecord&) { return Status::Ok(); });
+    EXPECT_EQ(summary.stored_count, 2);
+    EXPECT_EQ(summary.skipped_count, 1);
+    EXPECT_EQ(summary.status.message(), "interrupted after line 5");
+  }
+}
+
 TEST(PipedImportTest, InterruptionAfterThePollIsNotTheEndOfTheInput) {
   Pipe pipe;
   const Pipe interrupt;
