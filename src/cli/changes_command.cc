@@ -6,7 +6,7 @@
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/range_flags.h"
-#include "cli/resumable_output.h"
+#include "cli/standard_output.h"
 #include "runtime/posix_file_system.h"
 #include "transfer/change_format.h"
 
@@ -58,7 +58,7 @@ class ChangePrinter {
 
   Status SaveCursor() {
     if (!cursor_path_ || options_.cursor == saved_cursor_) return Status::Ok();
-    RP_RETURN_IF_ERROR(SyncStandardOutput());
+    RP_RETURN_IF_ERROR(StandardOutput::GetInstance().WaitUntilDelivered());
     const Status status =
         WriteCheckedFile(GetPosixFileSystem(), *cursor_path_, kCursorFileVersion, options_.cursor);
     if (!status.ok()) return {StatusCode::kIoError, "cannot save the cursor: " + status.message()};
@@ -72,7 +72,7 @@ class ChangePrinter {
   Status PrintBatch(const ChangeBatch& batch) {
     buffer_.clear();
     AppendChangeLines(batch, buffer_);
-    RP_RETURN_IF_ERROR(WriteStandardOutput(buffer_));
+    RP_RETURN_IF_ERROR(StandardOutput::GetInstance().AppendLines(buffer_));
     options_.cursor = batch.cursor;
     has_unsaved_output_ = true;
     return SaveCursorIfDue();
@@ -142,9 +142,16 @@ Status RunChanges(Client& client, const ChangesArguments& arguments) {
       arguments.interval > std::chrono::hours(24)) {
     return {StatusCode::kInvalidArgument, "--interval must be from 1ms to 24h"};
   }
+  std::shared_ptr<File> cursor_lock;
+  if (arguments.cursor_file) {
+    RP_RETURN_IF_ERROR(StandardOutput::GetInstance().CheckDeliveryIsObservable());
+    // Two runs would interleave their windows, so that an older value could follow a newer one.
+    const auto lock = GetPosixFileSystem().LockFile(*arguments.cursor_file + ".lock");
+    if (!lock) return {StatusCode::kIoError, "cannot use the cursor: " + lock.error().message()};
+    cursor_lock = *lock;
+  }
   Result<ChangeOptions> options = MakeOptions(arguments);
   if (!options) return options.error();
-  RP_RETURN_IF_ERROR(TerminateIncompleteOutputLine());
   ChangePrinter printer(client, std::move(*options), arguments.cursor_file);
   return arguments.follow ? FollowChanges(printer, arguments.interval) : PrintChanges(printer);
 }

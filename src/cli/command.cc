@@ -13,6 +13,7 @@
 #include "base/units.h"
 #include "cli/console.h"
 #include "cli/local_path.h"
+#include "cli/standard_output.h"
 
 namespace rpstore {
 namespace {
@@ -155,7 +156,7 @@ Status RunAndFlush(const std::function<Status()>& action) {
   } catch (const std::system_error& error) {  // fmt::print throws it.
     return {StatusCode::kIoError, error.what()};
   }
-  return WriteStandardOutput("").AddContext("the command has finished");
+  return StandardOutput::GetInstance().CheckClose().AddContext("the command has finished");
 }
 
 }  // namespace

@@ -1,24 +1,19 @@
 #include "cli/console.h"
 
-#include <cerrno>
 #include <cstdio>
-#include <cstring>
 
 #include "base/error.h"
+#include "cli/standard_output.h"
 
 namespace rpstore {
 
 Status WriteStandardOutput(std::string_view bytes) {
-  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size() &&
-      std::fflush(stdout) == 0 && std::ferror(stdout) == 0) {
-    return Status::Ok();
-  }
-  return MakeStatus(StatusCode::kIoError, "cannot write to standard output: {}",
-                    std::strerror(errno));
+  return StandardOutput::GetInstance().Write(bytes);
 }
 
 Status WriteChangeSummary(std::string_view text) {
-  const Status status = WriteStandardOutput(text);
+  Status status = WriteStandardOutput(text);
+  if (status.ok()) status = StandardOutput::GetInstance().CheckClose();
   if (status.ok()) return Status::Ok();
   return MakeStatus(StatusCode::kOutcomeUnknown, "{}; the lost output is: {}", status.message(),
                     text.substr(0, text.rfind('\n')));

@@ -9,7 +9,8 @@
 
 namespace rpstore {
 
-// Writes and flushes `bytes`, so that a full disk or a closed pipe is never taken for success.
+// Calls StandardOutput::Write. `bytes` should end with a line end, since processes may share a
+// file.
 Status WriteStandardOutput(std::string_view bytes);
 
 // Like WriteStandardOutput, for a command that has changed records. Its error is therefore

@@ -2,7 +2,9 @@
 
 import asyncio
 import json
+import os
 import select
+import socket
 import subprocess
 
 import pytest
@@ -72,15 +74,89 @@ def test_failed_output_keeps_the_cursor(shared_cluster, tmp_path):
     assert read_changes(shared_cluster, *options) == [{"key": "C1", "value": "value"}]
 
 
-def test_reader_that_exits_without_reading_keeps_the_cursor(shared_cluster, tmp_path):
-    options = ["--prefix", "L", "--cursor-file", tmp_path / "cursor"]
+def open_socket_pair():
+    return [end.detach() for end in socket.socketpair()]
+
+
+@pytest.mark.parametrize("prefix, open_channel", [("L", os.pipe), ("N", open_socket_pair)])
+def test_reader_that_exits_without_reading_keeps_the_cursor(shared_cluster, tmp_path, prefix,
+                                                            open_channel):
+    options = ["--prefix", prefix, "--cursor-file", tmp_path / "cursor"]
     assert read_changes(shared_cluster, *options) == []
-    shared_cluster.run_command("put", "L1", "value")
-    with subprocess.Popen(shared_cluster.make_client_command(["changes", *options]),
-                          stdout=subprocess.PIPE) as process:
-        assert select.select([process.stdout], [], [], 30)[0]
-    assert process.returncode == 3
-    assert read_changes(shared_cluster, *options) == [{"key": "L1", "value": "value"}]
+    shared_cluster.run_command("put", f"{prefix}1", "value")
+    for is_read in False, True:
+        reader, writer = open_channel()
+        with subprocess.Popen(shared_cluster.make_client_command(["changes", *options]),
+                              stdout=writer) as process, open(reader) as output:
+            os.close(writer)
+            assert select.select([output], [], [], 30)[0]
+            if is_read:
+                assert json.loads(output.readline()) == {"key": f"{prefix}1", "value": "value"}
+        assert process.returncode == (0 if is_read else 3)
+    assert read_changes(shared_cluster, *options) == []
+
+
+def test_cursor_file_is_refused_with_a_datagram_socket(shared_cluster, tmp_path):
+    reader, writer = socket.socketpair(type=socket.SOCK_DGRAM)
+    command = ["changes", "--prefix", "O", "--cursor-file", tmp_path / "cursor"]
+    with reader, writer:
+        result = subprocess.run(shared_cluster.make_client_command(command), stdout=writer)
+    assert result.returncode == 2 and not (tmp_path / "cursor").exists()
+
+
+@pytest.mark.parametrize("function_name, error_name, uses_cursor", [
+    ("fdatasync", "EROFS", True), ("fdatasync", "EINVAL", True), ("close", "EDQUOT", False)])
+def test_late_write_error_fails_the_command(shared_cluster, tmp_path, function_name, error_name,
+                                            uses_cursor):
+    """A preloaded library fails one system call for the output file."""
+    library_path = tmp_path / "fault.so"
+    source = f"""
+        #include <errno.h>
+        #include <sys/stat.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int {function_name}(int descriptor) {{
+          struct stat file, output;
+          if (fstat(descriptor, &file) || fstat(1, &output) || file.st_ino != output.st_ino)
+            return syscall(SYS_{function_name}, descriptor);
+          errno = {error_name};
+          return -1;
+        }}"""
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path, "-xc", "-"], input=source,
+                   text=True, check=True)
+    shared_cluster.run_command("put", "P1", "value")
+    command = ["changes", "--cursor-file", tmp_path / "cursor"] if uses_cursor else ["scan"]
+    with open(tmp_path / "output", "w") as output:
+        result = subprocess.run(shared_cluster.make_client_command([*command, "--prefix", "P"]),
+                                stdout=output, stderr=subprocess.PIPE, text=True,
+                                env=os.environ | {"LD_PRELOAD": str(library_path)})
+    assert result.returncode == 3 and "standard output" in result.stderr
+    assert not (tmp_path / "cursor").exists()
+
+
+def test_second_run_on_a_cursor_is_refused(shared_cluster, tmp_path):
+    options = ["--prefix", "Q", "--cursor-file", tmp_path / "cursor"]
+    follower = shared_cluster.start_command("changes", *options, "--follow")
+    wait_until((tmp_path / "cursor").exists, "the first window")
+    result = shared_cluster.run_command("changes", *options, check=False)
+    follower.kill()
+    assert result.returncode == 3 and "locked" in result.stderr
+    assert read_changes(shared_cluster, *options) == []
+
+
+def test_shards_that_share_a_pipe_write_whole_lines(shared_cluster):
+    records = [record for route in range(8)
+               for record in make_records(f"S{route}/", 100, value_bytes=5000)]
+    import_records(shared_cluster, records)
+    reader, writer = os.pipe()
+    processes = [subprocess.Popen(shared_cluster.make_client_command(
+        ["changes", "--prefix", "S", "--shard", f"{index}/3"]), stdout=writer)
+        for index in range(3)]
+    os.close(writer)
+    with open(reader, "rb", buffering=0) as output:
+        text = b"".join(iter(lambda: output.read(64), b"")).decode()
+    assert [process.wait() for process in processes] == [0, 0, 0]
+    assert sorted(parse_lines(text), key=lambda record: record["key"]) == records
 
 
 def test_appended_output_starts_a_line_after_a_partial_write(shared_cluster, tmp_path):
