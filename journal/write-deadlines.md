@@ -20,7 +20,7 @@ Each reply carries a clock id and a reading. The leader took the reading before 
 clock at any later local time. It sends that bound for its deadline, with a tenth of the interval subtracted, since a time daemon may slew a clock by several percent.
 The leader checks it where a mutation gets its position in the log. Forwarders and relays pass the fields through, even those of 0.6.0, so no version gate is needed.
 
-- **The clock lives for one term,** not for the process. A suspended machine's monotonic clock stops, and the election that follows invalidates its samples.
+- **The clock lives for one term,** not for the process. Since 0.8.0 it is the boot clock, and [a suspension invalidates its samples](bugs/suspended-leader-admits-late-put.md) even if no election follows.
 - **A put or an erasure with another clock id is refused** before the log, with a sample, and resent at once. With a timeout of 5 s, a sample lasts about 45 s.
   A credit carries a sample too, or a large request would be uploaded twice.
 - **A write that a handoff has held is checked again,** because it gets a new position.

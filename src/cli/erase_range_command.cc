@@ -147,7 +147,7 @@ Result<std::vector<KeyRange>> ListSelectedRanges(Client& client, ScanOptions opt
 Status EraseRegion(Client& client, KeyRegion region) {
   const auto status = std::make_shared<std::promise<Status>>();
   DeadlineWrites::EraseRangeAsync(
-      client, std::move(region), TimePoint::max(),
+      client, std::move(region), BootTime::max(),
       [status](Status result) { status->set_value(std::move(result)); });
   return status->get_future().get();
 }

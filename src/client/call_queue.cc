@@ -27,7 +27,7 @@ std::vector<Mutation> ConvertToBatch(CallQueue::Mutations&& mutations) {
 }  // namespace
 
 void CallQueue::PushCall(Receiver& receiver, Mutations mutations, Done done, Duration max_delay,
-                         TimePoint caller_deadline) {
+                         BootTime caller_deadline) {
   const auto* batch = std::get_if<std::vector<Mutation>>(&mutations);
   Completion completion{&receiver, batch != nullptr ? batch->size() : 1, std::move(done)};
   const TimePoint now = runtime_.Now();

@@ -51,7 +51,7 @@ class CallQueue {
    public:
     virtual ~Receiver() = default;
     virtual void StartCall(std::vector<Mutation> mutations, TimePoint call_time,
-                           TimePoint caller_deadline, Done done) = 0;
+                           BootTime caller_deadline, Done done) = 0;
     virtual void RefuseCall(std::size_t mutation_count, Done done) = 0;
   };
 
@@ -65,7 +65,7 @@ class CallQueue {
   // instead if, at the loop's current rate, the calls before it take over `max_delay`, or if
   // kMaxPendingMutations are pending.
   void PushCall(Receiver& receiver, Mutations mutations, Done done, Duration max_delay,
-                TimePoint caller_deadline = TimePoint::max());
+                BootTime caller_deadline = BootTime::max());
   // Starts the queued calls now if they are few and admission has no reason to delay them. Calls
   // that completions have just submitted then find their clients' state in the processor's cache.
   // Must run on the loop.
@@ -86,7 +86,7 @@ class CallQueue {
     Completion completion;
     Mutations mutations;
     TimePoint call_time;
-    TimePoint caller_deadline;
+    BootTime caller_deadline;
     TimePoint refusal_time;
   };
 

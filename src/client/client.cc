@@ -133,7 +133,7 @@ class Client::Implementation final : private client::CallQueue::Receiver {
   }
 
   void SubmitWrite(client::CallQueue::Mutations mutations, client::CallQueue::Done done,
-                   TimePoint caller_deadline = TimePoint::max()) {
+                   BootTime caller_deadline = BootTime::max()) {
     ++reference_count_;
     io_thread_->write_calls().PushCall(*this, std::move(mutations), std::move(done),
                                        max_call_delay_, caller_deadline);
@@ -215,7 +215,7 @@ class Client::Implementation final : private client::CallQueue::Receiver {
                       std::move(statuses));
   }
 
-  void StartCall(std::vector<Mutation> mutations, TimePoint call_time, TimePoint caller_deadline,
+  void StartCall(std::vector<Mutation> mutations, TimePoint call_time, BootTime caller_deadline,
                  client::CallQueue::Done done) override {
     MakeRoomForCalls();
     GetCore().Write(
@@ -348,11 +348,11 @@ void Client::EraseRangeAsync(std::string from, std::optional<std::string> to,
           completion(status);
         });
   }
-  DeadlineWrites::EraseRangeAsync(*this, {{std::move(from), std::move(*to)}}, TimePoint::max(),
+  DeadlineWrites::EraseRangeAsync(*this, {{std::move(from), std::move(*to)}}, BootTime::max(),
                                   std::move(done));
 }
 
-void DeadlineWrites::EraseRangeAsync(Client& client, KeyRegion region, TimePoint deadline,
+void DeadlineWrites::EraseRangeAsync(Client& client, KeyRegion region, BootTime deadline,
                                      std::function<void(Status)> done) {
   Client::Implementation& implementation = *client.implementation_;
   implementation.Submit(
@@ -363,7 +363,7 @@ void DeadlineWrites::EraseRangeAsync(Client& client, KeyRegion region, TimePoint
 }
 
 void DeadlineWrites::WriteAsync(Client& client, client::CallQueue::Mutations mutations,
-                                TimePoint deadline, client::CallQueue::Done done) {
+                                BootTime deadline, client::CallQueue::Done done) {
   client.implementation_->SubmitWrite(std::move(mutations), std::move(done), deadline);
 }
 

@@ -20,7 +20,7 @@ class RoutingClientCore final : public ClientCore {
       : context_(runtime, options), writer_(context_) {}
 
   void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done,
-             CallTime call_time, TimePoint caller_deadline) override {
+             CallTime call_time, BootTime caller_deadline) override {
     PrefetchObject(this);  // A thread may serve thousands of clients, whose state is then uncached.
     ++context_.stats.operations;
     writer_.Write(std::move(mutations), ComputeDeadline(call_time), caller_deadline,
@@ -28,7 +28,7 @@ class RoutingClientCore final : public ClientCore {
   }
 
   void EraseRange(KeyRegion region, Callback<Status> done, CallTime call_time,
-                  TimePoint caller_deadline) override {
+                  BootTime caller_deadline) override {
     ++context_.stats.operations;
     AwaitBinding(call_time,
                  [this, region = std::move(region), caller_deadline, done = std::move(done)](

@@ -40,9 +40,9 @@ class ClientCore {
   // With a `caller_deadline`, no mutation, not even an insert, is ordered after a write that begins
   // after that time. The call may still take its whole timeout.
   virtual void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done,
-                     CallTime call_time = {}, TimePoint caller_deadline = TimePoint::max()) = 0;
+                     CallTime call_time = {}, BootTime caller_deadline = BootTime::max()) = 0;
   virtual void EraseRange(KeyRegion region, Callback<Status> done, CallTime call_time = {},
-                          TimePoint caller_deadline = TimePoint::max()) = 0;
+                          BootTime caller_deadline = BootTime::max()) = 0;
   virtual void Get(std::string key, Callback<Result<std::string>> done, CallTime call_time = {},
                    std::stop_token stop_token = {}) = 0;
   virtual void Scan(ScanOptions options, Callback<Result<ScanResult>> done,

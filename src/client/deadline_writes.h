@@ -7,14 +7,14 @@
 namespace rpstore {
 
 // The writes of Client, for a server whose own caller gives up at `deadline`. That is the
-// `caller_deadline` of ClientCore::Write, or TimePoint::max() for none. Not a public interface.
+// `caller_deadline` of ClientCore::Write, or BootTime::max() for none. Not a public interface.
 class DeadlineWrites {
  public:
   // `done` takes one status if `mutations` is a single Mutation, and otherwise a vector.
-  static void WriteAsync(Client& client, client::CallQueue::Mutations mutations, TimePoint deadline,
+  static void WriteAsync(Client& client, client::CallQueue::Mutations mutations, BootTime deadline,
                          client::CallQueue::Done done);
   // Requires that neither bound is empty.
-  static void EraseRangeAsync(Client& client, KeyRegion region, TimePoint deadline,
+  static void EraseRangeAsync(Client& client, KeyRegion region, BootTime deadline,
                               std::function<void(Status)> done);
 };
 

@@ -45,7 +45,7 @@ void GatewayMonitor::RunProbes(const std::stop_token& stop_token) {
 }
 
 Status GatewayMonitor::ProbeCluster() {
-  const auto start_time = std::chrono::steady_clock::now();
+  const auto start_time = BootClock::now();
   const Result<std::string> text =
       client_->Administer("ping", nlohmann::json{{"revocation_digest", revocation_digest_}}.dump());
   if (!text) return {StatusCode::kUnavailable, text.error().message()};
@@ -81,7 +81,7 @@ Status GatewayMonitor::CheckUpgrade(ClusterVersion required, std::string_view fe
 
 Status GatewayMonitor::CheckRevocationsAreCurrent() const {
   const std::lock_guard lock(mutex_);
-  if (!tls_ || std::chrono::steady_clock::now() < revocation_expiry_time_) return Status::Ok();
+  if (!tls_ || BootClock::now() < revocation_expiry_time_) return Status::Ok();
   return MakeStatus(StatusCode::kUnavailable,
                     "the gateway has no current list of revoked certificates: {}",
                     readiness_.ok() ? "the cluster answers slowly" : readiness_.message());

@@ -9,6 +9,7 @@
 #include "base/cluster_version.h"
 #include "http/service_monitor.h"
 #include "rpstore/client.h"
+#include "runtime/boot_clock.h"
 #include "runtime/tls/tls_context.h"
 
 namespace rpstore {
@@ -36,7 +37,7 @@ class GatewayMonitor final : public ServiceMonitor {
   mutable std::mutex mutex_;  // Guards the next three members, which only `thread_` writes.
   Status readiness_{StatusCode::kUnavailable, "the gateway has not reached the cluster yet"};
   std::optional<ClusterVersion> cluster_version_;
-  std::chrono::steady_clock::time_point revocation_expiry_time_;
+  BootTime revocation_expiry_time_;
   std::string revocation_digest_;  // Only `thread_` uses it.
   std::jthread thread_;
 };

@@ -96,7 +96,7 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
  public:
   using Slices = std::deque<std::vector<Mutation>>;
 
-  BatchWrite(const ApiCall& call, Slices slices, TimePoint caller_deadline)
+  BatchWrite(const ApiCall& call, Slices slices, BootTime caller_deadline)
       : client_(call.client),
         slices_(std::move(slices)),
         caller_deadline_(caller_deadline),
@@ -156,7 +156,7 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
 
   Client& client_;
   Slices slices_;
-  const TimePoint caller_deadline_;
+  const BootTime caller_deadline_;
   const Responder respond_;
   const std::shared_ptr<const std::atomic<bool>> abandonment_flag_;
   HttpResponse response_{.further_body_parts = {R"({"failures":[)"}};
@@ -187,7 +187,7 @@ Status GetRecord(ApiCall& call) {
 }
 
 Status WriteRecord(ApiCall& call) {
-  const Result<TimePoint> deadline = ExtractWriteDeadline(call.request.parameters);
+  const Result<BootTime> deadline = ExtractWriteDeadline(call.request.parameters);
   if (!deadline) return deadline.error();
   HttpRequest& request = call.request;
   const bool is_erasure = request.method == "DELETE";
@@ -214,7 +214,7 @@ Status WriteRecord(ApiCall& call) {
 }
 
 Status WriteRecords(ApiCall& call) {
-  const Result<TimePoint> deadline = ExtractWriteDeadline(call.request.parameters);
+  const Result<BootTime> deadline = ExtractWriteDeadline(call.request.parameters);
   if (!deadline) return deadline.error();
   const std::string body = std::move(call.request.body);
   BatchWrite::Slices slices;
@@ -236,7 +236,7 @@ Status WriteRecords(ApiCall& call) {
 }
 
 Status EraseRecords(ApiCall& call) {
-  const Result<TimePoint> deadline = ExtractWriteDeadline(call.request.parameters);
+  const Result<BootTime> deadline = ExtractWriteDeadline(call.request.parameters);
   if (!deadline) return deadline.error();
   const KeyRange range{call.request.parameters["from"], call.request.parameters["to"]};
   if (range.low.empty() || range.high.empty()) {

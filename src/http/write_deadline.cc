@@ -7,17 +7,17 @@
 
 namespace rpstore {
 
-Result<TimePoint> ExtractWriteDeadline(Fields& parameters) {
-  // No request lasts this long, and a far later time would overflow TimePoint.
+Result<BootTime> ExtractWriteDeadline(Fields& parameters) {
+  // No request lasts this long, and a far later time would overflow BootTime.
   constexpr Timestamp::duration kMaxRemainingTime = std::chrono::hours(24 * 365);
   const auto parameter = parameters.extract("deadline");
-  if (!parameter) return TimePoint::max();
+  if (!parameter) return BootTime::max();
   const Result<Timestamp> deadline = ParseTimestamp(parameter.mapped(), {.suggests_flags = false});
   if (!deadline) return MakeError(deadline.error().AddContext("deadline"));
   // In this order, a pause between the two readings can only make the result earlier.
-  const TimePoint monotonic_now = std::chrono::steady_clock::now();
+  const BootTime boot_time = BootClock::now();
   const Timestamp now = std::chrono::ceil<Timestamp::duration>(std::chrono::system_clock::now());
-  if (*deadline > now) return monotonic_now + std::min(*deadline - now, kMaxRemainingTime);
+  if (*deadline > now) return boot_time + std::min(*deadline - now, kMaxRemainingTime);
   return MakeError(
       StatusCode::kUnavailable, "not executed: the deadline {} has passed; the node's time is {}",
       FormatTimestamp(*deadline, absl::UTCTimeZone()), FormatTimestamp(now, absl::UTCTimeZone()));

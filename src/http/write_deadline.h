@@ -5,8 +5,8 @@
 
 namespace rpstore {
 
-// Removes the parameter `deadline`, a wall time, from `parameters`, and returns it in the monotonic
-// clock, or TimePoint::max() if it is absent. Fails with kUnavailable if it has passed.
-Result<TimePoint> ExtractWriteDeadline(Fields& parameters);
+// Removes the parameter `deadline`, a wall time, from `parameters`, and returns it in the boot
+// clock, or BootTime::max() if it is absent. Fails with kUnavailable if it has passed.
+Result<BootTime> ExtractWriteDeadline(Fields& parameters);
 
 }  // namespace rpstore

@@ -74,13 +74,11 @@ void SimulatedMachine::Resume() {
 void SimulatedMachine::Suspend() {
   Pause();
   FreezeClocks();
+  is_suspended_ = true;
 }
 
 void SimulatedMachine::ResumeFromSuspension() {
-  const Duration suspended_time =
-      world_.Now() - std::exchange(frozen_since_, std::nullopt).value_or(world_.Now());
-  monotonic_offset_ -= suspended_time;
-  total_suspended_time_ += suspended_time;
+  UnfreezeClocks();
   Resume();
 }
 
@@ -104,7 +102,7 @@ void SimulatedMachine::UnfreezeClocks() {
   if (!frozen_since_) return;
   const Duration frozen_time = world_.Now() - *std::exchange(frozen_since_, std::nullopt);
   monotonic_offset_ -= frozen_time;
-  total_frozen_time_ += frozen_time;
+  (std::exchange(is_suspended_, false) ? total_suspended_time_ : total_frozen_time_) += frozen_time;
 }
 
 }  // namespace rpstore

@@ -78,7 +78,7 @@ class SimulatedMachine {
   // All clocks, and with them all timers, stop until UnfreezeClocks and then lag behind.
   void FreezeClocks();
   void UnfreezeClocks();
-  // Of the freezes that have ended.
+  // Of the freezes that have ended, without suspensions.
   Duration total_frozen_time() const { return total_frozen_time_; }
 
  private:
@@ -100,6 +100,7 @@ class SimulatedMachine {
   std::optional<TimePoint> frozen_since_;
   Duration total_frozen_time_{};
   Duration total_suspended_time_{};
+  bool is_suspended_ = false;
 };
 
 }  // namespace rpstore

@@ -150,6 +150,44 @@ TEST_F(WriteDeadlineTest, DeadlineIgnoresTheWallClocks) {
   ExpectDeadlineStopsRequest(CapturePut(), replicas_.at(0));
 }
 
+// No quorum exists meanwhile, so the leader keeps its term.
+TEST_F(WriteDeadlineTest, SuspendedLeaderRefusesALatePut) {
+  const Term term = GetOwnerRoute().term;
+  for (const std::size_t node : replicas_) cluster_.machine(node).Suspend();
+  world_.ScheduleAction(3s, [this] {
+    for (const std::size_t node : replicas_) cluster_.machine(node).ResumeFromSuspension();
+  });
+  const wire::WriteRequest request = CapturePut();
+  ASSERT_EQ(GetOwnerRoute().term, term);
+  ExpectDeadlineStopsRequest(request, replicas_.at(0));
+}
+
+TEST_F(WriteDeadlineTest, SuspensionInvalidatesTheSamplesOnce) {
+  const std::uint64_t initial_count = CountClockFetches();
+  cluster_.machine(replicas_.at(0)).Suspend();
+  world_.RunFor(20ms);
+  cluster_.machine(replicas_.at(0)).ResumeFromSuspension();
+  for (int count = 0; count < 3; ++count) ASSERT_TRUE(late_client_.Put(kKey, "value").ok());
+  EXPECT_EQ(CountClockFetches(), initial_count + 1);
+}
+
+TEST_F(WriteDeadlineTest, CallerDeadlinePassesWhileTheClientIsSuspended) {
+  SimClient& gateway = cluster_.AddClient();
+  ASSERT_TRUE(gateway.Get(kKey));
+  std::optional<Status> status;
+  gateway.core().Write(
+      {{Kind::kPut, kKey, "old"}},
+      [&status](const std::vector<Status>& statuses) { status = statuses.at(0); }, {},
+      gateway.machine().GetBootTime() + 1s);
+  gateway.machine().Suspend();
+  world_.RunFor(2s);
+  ASSERT_TRUE(client_.Put(kKey, "new").ok());
+  gateway.machine().ResumeFromSuspension();
+  ASSERT_TRUE(world_.RunUntil([&] { return status.has_value(); }));
+  EXPECT_EQ(status->code(), StatusCode::kUnavailable);
+  EXPECT_EQ(client_.Get(kKey), "new");
+}
+
 TEST_F(WriteDeadlineTest, LateInsertOfAClientThatKnowsTheClockRecreatesNoErasedKey) {
   const wire::WriteRequest request =
       CaptureRequest([&] { return late_client_.Insert(kKey, "old"); });
@@ -208,12 +246,12 @@ TEST_F(WriteDeadlineTest, PutThatGetsTheClockTooLateReportsNoOverload) {
 TEST_F(WriteDeadlineTest, CallerDeadlineCoversAFirstInsert) {
   SimClient& inserter = cluster_.AddClient();
   const auto insert = [&](const std::string& key, Duration remaining_time) {
-    return AwaitResult<std::vector<Status>>(world_,
-                                            [&](auto done) {
-                                              inserter.core().Write(
-                                                  {{Kind::kInsert, key, "value"}}, done, {},
-                                                  inserter.machine().Now() + remaining_time);
-                                            })
+    return AwaitResult<std::vector<Status>>(
+               world_,
+               [&](auto done) {
+                 inserter.core().Write({{Kind::kInsert, key, "value"}}, done, {},
+                                       inserter.machine().GetBootTime() + remaining_time);
+               })
         .at(0);
   };
   const std::uint64_t initial_count = CountClockFetches();

@@ -30,7 +30,7 @@ struct PendingWrite {
   bool reports_clock = false;
   bool is_deadline_refused = false;
   bool has_only_unpacked_blocks = false;
-  TimePoint expiry_time = TimePoint::max();  // See DeadlineClock::GetExpiryTime.
+  BootTime expiry_time = BootTime::max();  // See DeadlineClock::GetExpiryTime.
   std::optional<TimePoint> held_since;
 
   // Returns the first undecided mutation at or after `index`.

@@ -150,8 +150,9 @@ std::optional<MutationStatus> WriteQueue::AdmitRequest(const RequestStamp& stamp
 
 bool WriteQueue::RefuseIfExpired(PendingWrite& write) {
   Runtime& runtime = context_.host.runtime;
-  if (write.expiry_time == TimePoint::max() || runtime.Now() < write.expiry_time) return false;
-  if (write.expiry_time == TimePoint::min()) {
+  if (write.expiry_time == BootTime::max() || runtime.GetBootTime() < write.expiry_time)
+    return false;
+  if (write.expiry_time == BootTime::min()) {
     runtime.HitProbe("bucket.write_lacks_clock");
     write.DecideRemaining({StatusCode::kUnavailable, "the deadline is not in the leader's clock"});
     return true;
@@ -391,7 +392,7 @@ void WriteQueue::ReviewHeldWrite(HeldWrite held) {
 void WriteQueue::SendReply(PendingWrite& write) {
   BucketMetrics& metrics = context_.host.metrics;
   // A request that only fetches the clock is repeated at once, and is no sign of trouble.
-  const bool is_counted = write.expiry_time != TimePoint::min();
+  const bool is_counted = write.expiry_time != BootTime::min();
   if (is_counted) metrics.mutations.Increment(static_cast<double>(write.codes.size()));
   if (is_counted && write.message != nullptr) {
     for (const std::optional<StatusCode>& code : write.codes) {

@@ -90,8 +90,8 @@ class WriteQueue {
 
   LeaderContext& context_;
   DeduplicationFloor& floor_;
-  const DeadlineClock deadline_clock_{context_.host.runtime, context_.replica.group(),
-                                      context_.replica.GetRoute().term};
+  DeadlineClock deadline_clock_{context_.host.runtime, context_.replica.group(),
+                                context_.replica.GetRoute().term};
   WriteEntry open_entry_;
   std::deque<SealedEntry> sealed_;
   std::size_t sealed_bytes_ = 0;

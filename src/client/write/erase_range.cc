@@ -13,7 +13,7 @@ namespace {
 class EraseRangeOperation final : public Operation {
  public:
   EraseRangeOperation(Context& context, Writer& writer, KeyRegion region, TimePoint deadline,
-                      TimePoint caller_deadline, Callback<Status> done)
+                      BootTime caller_deadline, Callback<Status> done)
       : Operation(context),
         writer_(writer),
         region_(std::move(region)),
@@ -101,7 +101,7 @@ class EraseRangeOperation final : public Operation {
   Writer& writer_;
   const KeyRegion region_;
   TimePoint deadline_;
-  const TimePoint caller_deadline_;
+  const BootTime caller_deadline_;
   Callback<Status> done_;
   CoverageSet erased_;
   RangeErasure erasure_;
@@ -117,7 +117,7 @@ class EraseRangeOperation final : public Operation {
 }  // namespace
 
 void StartEraseRange(Context& context, Writer& writer, KeyRegion region, TimePoint deadline,
-                     TimePoint caller_deadline, Callback<Status> done) {
+                     BootTime caller_deadline, Callback<Status> done) {
   KeyRange& range = region.range;
   if (range.low > range.high) {
     return context.DeferCompletion(

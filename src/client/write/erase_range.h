@@ -9,6 +9,6 @@ namespace rpstore::client {
 // reported as kOutcomeUnknown and names the remaining range. See ClientCore::Write for
 // `caller_deadline`.
 void StartEraseRange(Context& context, Writer& writer, KeyRegion region, TimePoint deadline,
-                     TimePoint caller_deadline, Callback<Status> done);
+                     BootTime caller_deadline, Callback<Status> done);
 
 }  // namespace rpstore::client

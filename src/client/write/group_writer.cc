@@ -1,6 +1,7 @@
 #include "client/write/group_writer.h"
 
 #include "base/error.h"
+#include "client/write/write_deadline.h"
 
 namespace rpstore::client {
 namespace {
@@ -103,7 +104,7 @@ bool GroupWriter::SendNextRequest(TimePoint now) {
     dispatcher_.FailPart(queue_.TakeFront());  // Only frees it, since its call has returned.
     return true;
   }
-  if (first.batch->caller_deadline <= now) {
+  if (first.batch->caller_deadline <= context_.runtime.GetBootTime()) {
     dispatcher_.FailPart(queue_.TakeFront());
     return true;
   }
@@ -149,7 +150,7 @@ PendingRequests::Parts GroupWriter::TakeParts(std::size_t max_bytes, OwnerHint& 
     const std::size_t taken_bytes = queued_bytes - queue_.wire_bytes();
     const OwnerHint next_owner = next.FindFirstOwner(context_.view);
     if (next_owner.group != group_ || !next.batch->done ||
-        next.batch->GetExpiryTime() < parts.front().batch->GetExpiryTime() ||
+        IsExpiryEarlier(*next.batch, *parts.front().batch, context_.runtime) ||
         taken_bytes + next.batch->GetWireBytes(next.indexes.front()) > max_bytes) {
       break;
     }

@@ -78,7 +78,8 @@ void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, RequestSl
     const GroupRoute* route = context_.view.FindRoute(owner.group);
     if (route != nullptr) message.set_members_digest(ComputeMembersDigest(*route));
   }
-  SetWriteDeadline(request->parts, shared_.clocks.GetSample(owner.group), now, message);
+  SetWriteDeadline(request->parts, shared_.clocks.GetSample(owner.group), now,
+                   context_.runtime.GetBootTime(), message);
   const bool sends_blocks = is_credited && shared_.blocks.IsActive(owner.group, now);
   request->mutation_count = shared_.builder.MoveMutations(
       request->parts, sends_blocks ? &shared_.blocks : nullptr, message);

@@ -23,7 +23,7 @@ MutationIndexes WriteBatch::Prepare() {
   MutationIndexes indexes;
   sequences.resize(mutations.size());
   statuses.reserve(mutations.size());
-  needs_deadline = caller_deadline != TimePoint::max();
+  needs_deadline = caller_deadline != BootTime::max();
   for (std::uint32_t index = 0; index < mutations.size(); ++index) {
     statuses.push_back(ValidateMutation(mutations[index], max_kind));
     if (statuses.back().ok()) indexes.push_back(index);
@@ -64,6 +64,11 @@ void WriteBatch::FinishMutation(std::uint32_t index, Status status, MutationInde
                        "not sent: an earlier mutation of the same key has an unknown outcome"};
     --unfinished_count;
   }
+}
+
+TimePoint WriteBatch::GetExpiryTime(TimePoint now, BootTime boot_time) const {
+  if (caller_deadline == BootTime::max()) return deadline;
+  return std::min(deadline, now + (caller_deadline - boot_time));
 }
 
 std::size_t WriteBatch::GetWireBytes(std::uint32_t index) const {

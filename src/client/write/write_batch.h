@@ -2,7 +2,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -60,14 +59,15 @@ struct WriteBatch {
   void FinishMutation(std::uint32_t index, Status status, MutationIndexes& released);
   // Returns at least the size of a mutation in a request.
   std::size_t GetWireBytes(std::uint32_t index) const;
-  // Returns the time from which no leader may admit a mutation.
-  TimePoint GetExpiryTime() const { return std::min(deadline, caller_deadline); }
+  // Returns the time from which no leader may admit a mutation. A suspension makes it earlier.
+  // Requires that `boot_time` was read after `now`.
+  TimePoint GetExpiryTime(TimePoint now, BootTime boot_time) const;
 
   std::vector<Mutation> mutations;
   Callback<std::vector<Status>> done;  // Null once the call has returned.
   TimePoint deadline;
-  TimePoint caller_deadline = TimePoint::max();  // See ClientCore::Write.
-  RangeErasure* erasure = nullptr;               // Set if the only mutation is of kEraseRangeKind.
+  BootTime caller_deadline = BootTime::max();  // See ClientCore::Write.
+  RangeErasure* erasure = nullptr;             // Set if the only mutation is of kEraseRangeKind.
   std::size_t memory_bytes = 0;
   // No mutation may be ordered after a write that begins once the call has returned.
   bool needs_deadline = false;

@@ -12,9 +12,10 @@ constexpr Duration kMaxAttemptLifetime = std::chrono::minutes(2);
 }  // namespace
 
 void SetWriteDeadline(std::span<WritePart> parts, const ClockSample& group_sample, TimePoint now,
-                      wire::WriteRequest& request) {
+                      BootTime boot_time, wire::WriteRequest& request) {
   const WritePart& first = parts.front();
-  const TimePoint expiry_time = std::min(first.batch->GetExpiryTime(), now + kMaxAttemptLifetime);
+  const TimePoint expiry_time =
+      std::min(first.batch->GetExpiryTime(now, boot_time), now + kMaxAttemptLifetime);
   const ClockSample& sample =
       first.history.refusing_clock.clock_id != 0 ? first.history.refusing_clock : group_sample;
   bool is_required = false;
@@ -29,6 +30,13 @@ void SetWriteDeadline(std::span<WritePart> parts, const ClockSample& group_sampl
   if (!is_required && sample.EstimateRemainingTime(expiry_time, now) < timeout / 2) return;
   request.set_clock_id(sample.clock_id);
   request.set_deadline_us(sample.ConvertTime(expiry_time));
+}
+
+bool IsExpiryEarlier(const WriteBatch& batch, const WriteBatch& first, const Runtime& runtime) {
+  if (batch.caller_deadline == BootTime::max()) return false;
+  const TimePoint now = runtime.Now();
+  const BootTime boot_time = runtime.GetBootTime();
+  return batch.GetExpiryTime(now, boot_time) < first.GetExpiryTime(now, boot_time);
 }
 
 }  // namespace rpstore::client

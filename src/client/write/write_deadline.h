@@ -12,6 +12,9 @@ namespace rpstore::client {
 // The deadline is required if a batch has `needs_deadline`. Otherwise it never costs a round trip:
 // it is left out unless the leader would refuse such a late request anyway, had it seen the delay.
 void SetWriteDeadline(std::span<WritePart> parts, const ClockSample& group_sample, TimePoint now,
-                      wire::WriteRequest& request);
+                      BootTime boot_time, wire::WriteRequest& request);
+
+// Returns whether `batch` expires before `first`, whose `deadline` is no later.
+bool IsExpiryEarlier(const WriteBatch& batch, const WriteBatch& first, const Runtime& runtime);
 
 }  // namespace rpstore::client

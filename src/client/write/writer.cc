@@ -43,7 +43,7 @@ std::size_t ChooseMissQueue(std::string_view key, MissClass miss_class) {
 
 }  // namespace
 
-void Writer::Write(std::vector<Mutation> mutations, TimePoint deadline, TimePoint caller_deadline,
+void Writer::Write(std::vector<Mutation> mutations, TimePoint deadline, BootTime caller_deadline,
                    Callback<std::vector<Status>> done) {
   EvictBlockedParts(kMaxPendingBytes);
   if (pending_bytes_ >= kMaxPendingBytes) {
@@ -61,7 +61,7 @@ void Writer::Write(std::vector<Mutation> mutations, TimePoint deadline, TimePoin
 }
 
 void Writer::EraseRegion(const KeyRange& range, RangeErasure& erasure, TimePoint deadline,
-                         TimePoint caller_deadline, Callback<Status> done) {
+                         BootTime caller_deadline, Callback<Status> done) {
   auto complete = [done = std::move(done)](const std::vector<Status>& statuses) mutable {
     done(statuses.front());
   };

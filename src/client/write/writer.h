@@ -16,13 +16,13 @@ class Writer final : private WriteDispatcher {
 
   // First waits until the client is bound to its cluster. See ClientCore::Write for
   // `caller_deadline`.
-  void Write(std::vector<Mutation> mutations, TimePoint deadline, TimePoint caller_deadline,
+  void Write(std::vector<Mutation> mutations, TimePoint deadline, BootTime caller_deadline,
              Callback<std::vector<Status>> done);
   // Erases `erasure.slots` of `range` at `erasure.owner`, or reports kMisdirected if no one group
   // owns them. `erasure` must outlive the call. If an attempt goes unanswered, `erasure.history`
   // then says so, and all regions that are sent with that history erase each key at most once.
   void EraseRegion(const KeyRange& range, RangeErasure& erasure, TimePoint deadline,
-                   TimePoint caller_deadline, Callback<Status> done);
+                   BootTime caller_deadline, Callback<Status> done);
   // See ClientCore::EvictBlockedWrites.
   void EvictBlockedWrites();
   // Refuses parts that wait for failing groups or their owners, until `pending_bytes_` is below

@@ -103,8 +103,8 @@ class SimCluster {
   Status CheckReplicasAgree();
 
   const std::deque<history::Operation>& history() const { return history_; }
-  // A leader whose clock was frozen admits a write late by up to that time, so an unknown outcome
-  // counts as returned that much later.
+  // A leader whose boot clock was frozen admits a write late by up to that time, so an unknown
+  // outcome counts as returned that much later.
   history::Operation AllowForFrozenClocks(history::Operation operation) const;
   history::CheckReport CheckHistory() const;
 

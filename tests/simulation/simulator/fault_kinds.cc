@@ -96,7 +96,7 @@ void FaultInjector::CutAllPower(std::size_t /*node_index*/) {
 void FaultInjector::PauseProcess(std::size_t node_index) {
   SimulatedMachine& machine = cluster_.machine(node_index);
   machine.Pause();
-  if (random_.DrawBoolean(0.3)) machine.FreezeClocks();
+  if (random_.DrawBoolean(0.3)) node_index % 2 == 0 ? machine.FreezeClocks() : machine.Suspend();
   ScheduleUndo([&machine] {
     machine.UnfreezeClocks();
     machine.Resume();

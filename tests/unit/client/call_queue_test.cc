@@ -26,7 +26,7 @@ class CallQueueTest : public testing::Test, private CallQueue::Receiver {
   }
 
   void StartCall(std::vector<Mutation> mutations, TimePoint /*call_time*/,
-                 TimePoint /*caller_deadline*/, CallQueue::Done /*done*/) override {
+                 BootTime /*caller_deadline*/, CallQueue::Done /*done*/) override {
     started_count += mutations.size();
   }
   void RefuseCall(std::size_t mutation_count, CallQueue::Done /*done*/) override {
@@ -154,7 +154,7 @@ TEST_F(CallQueueTest, CallsDoNotStartEarlyWhileStartsArePaced) {
 TEST_F(CallQueueTest, CallsOfOneReceiverStartInOrderWithinOneBatch) {
   struct RecordingReceiver final : CallQueue::Receiver {
     void StartCall(std::vector<Mutation> mutations, TimePoint /*call_time*/,
-                   TimePoint /*caller_deadline*/, CallQueue::Done /*done*/) override {
+                   BootTime /*caller_deadline*/, CallQueue::Done /*done*/) override {
       events += mutations.front().key;
     }
     void RefuseCall(std::size_t /*mutation_count*/, CallQueue::Done /*done*/) override {}
@@ -204,7 +204,7 @@ class CallQueuePacingTest : public testing::Test, private CallQueue::Receiver {
   }
 
   void StartCall(std::vector<Mutation> mutations, TimePoint /*call_time*/,
-                 TimePoint /*caller_deadline*/, CallQueue::Done /*done*/) override {
+                 BootTime /*caller_deadline*/, CallQueue::Done /*done*/) override {
     if (mutations.front().key == "slow") {
       std::this_thread::sleep_for(kSlowStartTime);
       has_task_run_ = false;

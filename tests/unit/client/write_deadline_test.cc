@@ -25,7 +25,7 @@ WritePart MakePart(Kind kind, Duration remaining_time) {
 wire::WriteRequest MakeRequest(std::vector<WritePart> parts, Duration sample_age) {
   wire::WriteRequest request;
   request.mutable_header()->set_timeout_ms((parts.back().batch->deadline - kStartTime) / 1ms);
-  SetWriteDeadline(parts, {7, 0, kStartTime - sample_age}, kStartTime, request);
+  SetWriteDeadline(parts, {7, 0, kStartTime - sample_age}, kStartTime, BootTime(), request);
   return request;
 }
 
@@ -106,7 +106,8 @@ TEST(WriteDeadlineTest, WriteWithAnEarlierCallerDeadlineJoinsNoOtherRequest) {
   };
   cluster.client->Write({{Kind::kPut, "a", "1"}}, [](auto /*statuses*/) {});
   cluster.client->Write(
-      {{Kind::kPut, "b", "1"}}, [](auto /*statuses*/) {}, {}, cluster.world.Now() + 1s);
+      {{Kind::kPut, "b", "1"}}, [](auto /*statuses*/) {}, {},
+      BootTime(cluster.world.Now().time_since_epoch() + 1s));
   ASSERT_TRUE(cluster.Put("c", "1").ok());
   EXPECT_EQ(mutation_counts, (std::vector{1, 2}));
 }
