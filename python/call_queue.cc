@@ -8,7 +8,10 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <stop_token>
 
+#include "client/client_memory_control.h"
+#include "client_handle.h"
 #include "conversions.h"
 #include "rpstore/client.h"
 
@@ -82,6 +85,22 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
     };
   }
 
+  // Returns a callback that ends the call `call_id` with None, and uses no client.
+  std::function<void()> MakeEndCallback(std::uint64_t call_id) {
+    const std::lock_guard lock(mutex_);
+    outcomes_.try_emplace(call_id);
+    return [queue = weak_from_this(), call_id] {
+      if (const std::shared_ptr<CallQueue> self = queue.lock())
+        self->AddOutcome({call_id, Deadline::max()}, /*is_large=*/false,
+                         {MakeConverter(Status::Ok())});
+    };
+  }
+
+  // Returns a token whose stop DiscardCall requests.
+  std::stop_token MakeStopToken(std::uint64_t call_id) {
+    return stop_sources_[call_id].get_token();
+  }
+
   // Returns the id of a call once for each outcome to take in this iteration of the event loop. At
   // most one of them is large, so that the loop can resume the other callers in time.
   std::vector<std::uint64_t> TakeReadyIds() {
@@ -97,6 +116,18 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
     return std::exchange(ready_ids_, {});
   }
 
+  // Call it if the ids from TakeReadyIds were lost. It then returns those of the outcomes not
+  // taken.
+  void RestoreReadyIds() {
+    const std::lock_guard lock(mutex_);
+    ready_ids_.clear();
+    for (const auto& [call_id, outcomes] : outcomes_) {
+      const std::size_t large_count = std::ranges::count(large_backlog_, call_id, &Call::id);
+      ready_ids_.insert(ready_ids_.end(), outcomes.size() - large_count, call_id);
+    }
+    eventfd_write(descriptor_, 1);
+  }
+
   // Returns the oldest outcome of a call that is not discarded, or throws its exception.
   py::object TakeOutcome(std::uint64_t call_id) {
     std::unique_lock lock(mutex_);
@@ -107,8 +138,9 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
     return outcome.convert();
   }
 
-  // Drops the queued and future outcomes of a call. Every call needs this.
+  // Stops a read, and drops the queued and future outcomes of a call. Every call needs this.
   void DiscardCall(std::uint64_t call_id) {
+    if (auto entry = stop_sources_.extract(call_id)) entry.mapped().request_stop();
     const std::lock_guard lock(mutex_);
     outcomes_.erase(call_id);
   }
@@ -169,6 +201,7 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
   }
 
   const int descriptor_ = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  std::map<std::uint64_t, std::stop_source> stop_sources_;  // Guarded by the GIL.
   std::mutex mutex_;
   std::map<std::uint64_t, std::list<QueuedOutcome>> outcomes_;
   // Each outcome has an element in one of these, until TakeReadyIds returns it.
@@ -177,25 +210,50 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
   bool is_loop_stopped_ = false;
 };
 
+// Returns the callback that ends the call `call_id`.
+auto MakeCompletion(CallQueue& queue, std::uint64_t call_id, ClientHandle& handle,
+                    Deadline deadline = Deadline::max()) {
+  return handle.TrackCall(queue.MakeCallback(call_id, *handle.GetClient(), deadline));
+}
+
 template <auto Method, typename... Arguments>
-void StartCall(CallQueue& queue, std::uint64_t call_id, Client& client, Arguments... arguments) {
-  (client.*Method)(std::move(arguments)..., queue.MakeCallback(call_id, client));
+void StartCall(CallQueue& queue, std::uint64_t call_id, ClientHandle& handle,
+               Arguments... arguments) {
+  (*handle.GetClient().*Method)(std::move(arguments)..., MakeCompletion(queue, call_id, handle));
 }
 
-void StartWrite(CallQueue& queue, std::uint64_t call_id, Client& client, MutationTuples tuples) {
-  client.WriteAsync(ConvertMutations(std::move(tuples)), queue.MakeCallback(call_id, client));
+void StartWrite(CallQueue& queue, std::uint64_t call_id, ClientHandle& handle,
+                MutationTuples tuples) {
+  handle.GetClient()->WriteAsync(ConvertMutations(std::move(tuples)),
+                                 MakeCompletion(queue, call_id, handle));
 }
 
-void StartScan(CallQueue& queue, std::uint64_t call_id, Client& client, ScanOptions options,
+void StartGet(CallQueue& queue, std::uint64_t call_id, ClientHandle& handle, std::string key) {
+  ClientMemoryControl::GetAsync(*handle.GetClient(), std::move(key), queue.MakeStopToken(call_id),
+                                MakeCompletion(queue, call_id, handle));
+}
+
+void StartQuery(CallQueue& queue, std::uint64_t call_id, ClientHandle& handle,
+                QueryOptions options) {
+  options.scan.stop_token = queue.MakeStopToken(call_id);
+  handle.GetClient()->QueryAsync(std::move(options), MakeCompletion(queue, call_id, handle));
+}
+
+void StartScan(CallQueue& queue, std::uint64_t call_id, ClientHandle& handle, ScanOptions options,
                double timeout_seconds) {
-  client.ScanAsync(std::move(options),
-                   queue.MakeCallback(call_id, client, Clock::now() + Seconds(timeout_seconds)));
+  options.stop_token = queue.MakeStopToken(call_id);
+  handle.GetClient()->ScanAsync(
+      std::move(options),
+      MakeCompletion(queue, call_id, handle, Clock::now() + Seconds(timeout_seconds)));
 }
 
 // Each batch is an outcome of its own, since partial pages that held the read budget could wait for
 // each other. The last outcome is the ScanEnd.
-void StartScanPage(CallQueue& queue, std::uint64_t call_id, Client& client, ScanOptions options) {
+void StartScanPage(CallQueue& queue, std::uint64_t call_id, ClientHandle& handle,
+                   ScanOptions options) {
+  Client& client = *handle.GetClient();
   const auto add_outcome = queue.MakeCallback(call_id, client);
+  options.stop_token = queue.MakeStopToken(call_id);
   client.ScanStreamAsync(
       std::move(options),
       [add_outcome, page_bytes = std::size_t{0}](ScanResult batch) mutable {
@@ -203,19 +261,24 @@ void StartScanPage(CallQueue& queue, std::uint64_t call_id, Client& client, Scan
         page_bytes += std::max(EstimateConvertedBytes(batch), EstimateReadBytes(batch));
         return add_outcome(RecordBatch{std::move(batch)}) && page_bytes <= kPageBytes;
       },
-      add_outcome);
+      handle.TrackCall(add_outcome));
 }
 
-void StartChangePage(CallQueue& queue, std::uint64_t call_id, Client& client,
+void StartChangePage(CallQueue& queue, std::uint64_t call_id, ClientHandle& handle,
                      ChangeOptions options) {
   const auto outcome = std::make_shared<ChangeOutcome>();
-  client.ReadChangesAsync(
+  options.stop_token = queue.MakeStopToken(call_id);
+  handle.GetClient()->ReadChangesAsync(
       std::move(options),
       [outcome](ChangeBatch batch) { return outcome->page.AddBatch(std::move(batch)); },
-      [outcome, add_outcome = queue.MakeCallback(call_id, client)](ChangeEnd end) {
+      [outcome, done = MakeCompletion(queue, call_id, handle)](ChangeEnd end) mutable {
         outcome->end = std::move(end);
-        add_outcome(std::move(*outcome));
+        done(std::move(*outcome));
       });
+}
+
+void StartClose(CallQueue& queue, std::uint64_t call_id, ClientHandle& handle) {
+  handle.CloseInBackground(queue.MakeEndCallback(call_id));
 }
 
 }  // namespace
@@ -227,6 +290,7 @@ void BindCallQueue(py::module_& module) {
       .def(py::init())
       .def("fileno", &CallQueue::descriptor)
       .def("take_ready_ids", &CallQueue::TakeReadyIds)
+      .def("restore_ready_ids", &CallQueue::RestoreReadyIds)
       .def("discard_call", &CallQueue::DiscardCall)
       .def("release_read_budget", &CallQueue::ReleaseReadBudget)
       .def("take_outcome", &CallQueue::TakeOutcome)
@@ -235,11 +299,12 @@ void BindCallQueue(py::module_& module) {
       .def("erase", &StartCall<&Client::EraseAsync, string>)
       .def("erase_range", &StartCall<&Client::EraseRangeAsync, string, std::optional<string>>)
       .def("write", &StartWrite)
-      .def("get", &StartCall<&Client::GetAsync, string>)
+      .def("get", &StartGet)
       .def("locate", &StartCall<&Client::LocateAsync, string>)
-      .def("query", &StartCall<&Client::QueryAsync, QueryOptions>)
+      .def("query", &StartQuery)
       .def("read_changes", &StartChangePage)
       .def("scan", &StartScan)
+      .def("close", &StartClose)
       .def("scan_page", &StartScanPage);
 }
 

@@ -2,23 +2,27 @@
 
 import asyncio
 import itertools
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from datetime import datetime, timedelta
 from typing import Any, NamedTuple, cast
 
 from rpstore import _native
 from rpstore._arguments import call_native
 from rpstore._native import CallQueue, RecordBatch
+from rpstore._streams import AsyncRecordStream
 from rpstore.client import (
     BaseClient, ChangePage, Data, Location, Mutation, Names, Record, Routes, build_change_options,
     build_query_options, build_route_options, build_scan_options, select_range,
 )
-from rpstore.errors import Error
+from rpstore.errors import Error, OutcomeUnknownError, UnavailableError
 from rpstore.query import Table, Where
+
+_WRITES = (CallQueue.insert, CallQueue.put, CallQueue.erase, CallQueue.erase_range, CallQueue.write)
 
 
 class _Call(NamedTuple):
     future: asyncio.Future[Any]
+    start: Callable[..., None]
     # For a page of a stream: receives each batch of records that precedes the call's result.
     add_batch: Callable[[RecordBatch], None] | None
 
@@ -33,19 +37,30 @@ class _PendingCalls:
         loop.add_reader(self.queue, self._deliver_outcomes)
 
     def _deliver_outcomes(self) -> None:
-        for call_id in self.queue.take_ready_ids():
-            call = self.by_id.get(call_id)
-            if call is None or call.future.done():
-                continue
-            try:
-                outcome = self.queue.take_outcome(call_id)
-            except Exception as error:
-                call.future.set_exception(error)
-                continue
-            if call.add_batch and isinstance(outcome, RecordBatch):
-                call.add_batch(outcome)
-            else:
-                call.future.set_result(outcome)
+        current = None
+        try:
+            for call_id in self.queue.take_ready_ids():
+                if (call := self.by_id.get(call_id)) and not call.future.done():
+                    current = call
+                    self._deliver_outcome(call_id, call)
+                    current = None
+        except BaseException:  # From a signal handler. The loop may run again.
+            self.queue.restore_ready_ids()
+            if current and not current.future.done():
+                error_class = OutcomeUnknownError if current.start in _WRITES else UnavailableError
+                current.future.set_exception(error_class("a signal interrupted the call's result"))
+            raise
+
+    def _deliver_outcome(self, call_id: int, call: _Call) -> None:
+        try:
+            outcome = self.queue.take_outcome(call_id)
+        except Exception as error:
+            call.future.set_exception(error)
+            return
+        if call.add_batch and isinstance(outcome, RecordBatch):
+            call.add_batch(outcome)
+        else:
+            call.future.set_result(outcome)
 
 
 # An entry exists only while it has calls, so it does not keep a finished event loop alive.
@@ -62,22 +77,46 @@ def _release_results_of_stopped_loops() -> None:
             calls.queue.release_read_budget()
 
 
+async def _await_call(
+    start_call: Callable[..., None], *arguments: object,
+    add_batch: Callable[[RecordBatch], None] | None = None,
+) -> Any:
+    _release_results_of_stopped_loops()
+    loop = asyncio.get_running_loop()
+    calls = _pending_calls.get(loop) or _pending_calls.setdefault(loop, _PendingCalls(loop))
+    call_id = next(calls.call_ids)
+    call = calls.by_id[call_id] = _Call(loop.create_future(), start_call, add_batch)
+    try:
+        call_native(start_call, calls.queue, call_id, *arguments)
+        del arguments  # They would keep the client open, and a batch in memory.
+        return await call.future
+    finally:
+        calls.queue.discard_call(call_id)
+        del calls.by_id[call_id]
+        if not calls.by_id:
+            _pending_calls.pop(loop, None)
+            loop.remove_reader(calls.queue)
+
+
 class AsyncClient(BaseClient):
     """Has the arguments and methods of `Client`, as coroutines. A waiting call holds no thread.
 
-    Cancelling a call stops only the wait: a write may still be stored.
+    Cancelling a call stops a read, but a write may still be stored.
     """
 
     async def __aenter__(self) -> "AsyncClient":
         return self
 
-    async def __aexit__(self, *exception_info: object) -> None:
-        await self.close()
+    async def __aexit__(self, exception_class: type[BaseException] | None, *_: object) -> None:
+        if exception_class is None or issubclass(exception_class, Exception):
+            await self.close()
+        self._handle = None  # A cancellation or Ctrl-C does not wait for cancelled writes.
 
     async def close(self) -> None:
         """Waits for the calls in progress, including cancelled ones, and closes the connections."""
-        last_reference, self._handle = [self._handle], None
-        await asyncio.to_thread(last_reference.clear)
+        handle, self._handle = self._handle, None
+        if handle is not None:
+            await _await_call(CallQueue.close, handle)
 
     async def insert(self, key: Data, value: Data) -> None:
         await self._run_call(CallQueue.insert, key, value)
@@ -110,8 +149,8 @@ class AsyncClient(BaseClient):
         prefix: Data | None = None, where: Where = (), limit: int | None = None,
         reverse: bool = False,
     ) -> AsyncIterator[Record]:
-        return self._stream_records(
-            lambda: build_scan_options(start, end, prefix, where, limit, reverse))
+        return AsyncRecordStream(
+            lambda: build_scan_options(start, end, prefix, where, limit, reverse), self._read_page)
 
     async def scan_route(
         self, route: str, since: datetime | None = None, until: datetime | None = None, *,
@@ -131,8 +170,9 @@ class AsyncClient(BaseClient):
         self, routes: Routes, since: datetime | None = None, until: datetime | None = None, *,
         where: Where = (), limit: int | None = None, reverse: bool = False,
     ) -> AsyncIterator[Record]:
-        return self._stream_records(
-            lambda: build_route_options(routes, since, until, where, limit, reverse))
+        return AsyncRecordStream(
+            lambda: build_route_options(routes, since, until, where, limit, reverse),
+            self._read_page)
 
     async def query(
         self, routes: Routes | None = None, since: datetime | None = None,
@@ -157,40 +197,11 @@ class AsyncClient(BaseClient):
     async def locate(self, key: Data) -> Location:
         return Location(*await self._run_call(CallQueue.locate, key))
 
-    async def _stream_records(
-        self, build_options: Callable[[], _native.ScanOptions]
-    ) -> AsyncIterator[Record]:
-        """Like every other error, an invalid argument is raised by the iterator."""
-        options: _native.ScanOptions | None = build_options()
-        while options is not None:
-            batches: asyncio.Queue[RecordBatch | None] = asyncio.Queue()
-            page = asyncio.create_task(
-                self._run_call(CallQueue.scan_page, options, add_batch=batches.put_nowait))
-            page.add_done_callback(lambda _: batches.put_nowait(None))
-            try:
-                while (batch := await batches.get()) is not None:
-                    while records := batch.take_records():
-                        for record in records:
-                            yield record
-                options = page.result()
-            finally:
-                page.cancel()
+    async def _read_page(
+        self, options: _native.ScanOptions, add_batch: Callable[[RecordBatch], None]
+    ) -> _native.ScanOptions | None:
+        return cast(_native.ScanOptions | None, await _await_call(
+            CallQueue.scan_page, self._get_handle(), options, add_batch=add_batch))
 
-    async def _run_call(
-        self, start_call: Callable[..., None], *arguments: object,
-        add_batch: Callable[[RecordBatch], None] | None = None,
-    ) -> Any:
-        _release_results_of_stopped_loops()
-        loop = asyncio.get_running_loop()
-        calls = _pending_calls.get(loop) or _pending_calls.setdefault(loop, _PendingCalls(loop))
-        call_id = next(calls.call_ids)
-        call = calls.by_id[call_id] = _Call(loop.create_future(), add_batch)
-        try:
-            call_native(start_call, calls.queue, call_id, self._get_handle(), *arguments)
-            return await call.future
-        finally:
-            calls.queue.discard_call(call_id)
-            del calls.by_id[call_id]
-            if not calls.by_id:
-                _pending_calls.pop(loop, None)
-                loop.remove_reader(calls.queue)
+    def _run_call(self, start_call: Callable[..., None], *arguments: object) -> Awaitable[Any]:
+        return _await_call(start_call, self._get_handle(), *arguments)

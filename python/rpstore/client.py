@@ -3,6 +3,7 @@
 import math
 import os
 import sys
+import warnings
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from datetime import datetime, timedelta
@@ -10,6 +11,7 @@ from typing import NamedTuple
 
 from rpstore import _native
 from rpstore._arguments import call_native
+from rpstore._streams import RecordStream
 from rpstore.errors import Error, InvalidArgumentError
 from rpstore.key_codec import convert_to_microseconds
 from rpstore.query import Table, Where, convert_conditions
@@ -186,8 +188,8 @@ class Client(BaseClient):
         reverse: bool = False,
     ) -> Iterator[Record]:
         """Like `scan`, in bounded memory. The iterator raises if the scan is incomplete."""
-        yield from self._stream_records(
-            build_scan_options(start, end, prefix, where, limit, reverse))
+        return RecordStream(
+            lambda: build_scan_options(start, end, prefix, where, limit, reverse), self._read_page)
 
     def scan_route(
         self, route: str, since: datetime | None = None, until: datetime | None = None, *,
@@ -209,8 +211,9 @@ class Client(BaseClient):
         where: Where = (), limit: int | None = None, reverse: bool = False,
     ) -> Iterator[Record]:
         """Like `scan_routes`, in bounded memory. The iterator raises if the scan is incomplete."""
-        yield from self._stream_records(
-            build_route_options(routes, since, until, where, limit, reverse))
+        return RecordStream(
+            lambda: build_route_options(routes, since, until, where, limit, reverse),
+            self._read_page)
 
     def query(
         self, routes: Routes | None = None, since: datetime | None = None,
@@ -246,10 +249,10 @@ class Client(BaseClient):
         """Returns the bucket that contains `key`."""
         return Location(*call_native(self._get_handle().locate, key))
 
-    def _stream_records(self, options: _native.ScanOptions | None) -> Iterator[Record]:
-        while options is not None:
-            records, options = self._get_handle().scan_page(options)
-            yield from records
+    def _read_page(
+        self, options: _native.ScanOptions
+    ) -> tuple[list[Record], _native.ScanOptions | None]:
+        return self._get_handle().scan_page(options)
 
 
 def build_scan_options(
@@ -277,6 +280,7 @@ def build_route_options(
         raise TypeError(f"routes is the single string {routes!r}; pass a list or a RouteInterval")
     else:
         options = call_native(_native.ScanOptions.for_routes, list(routes), *times_us)
+    options.require_time = True
     return _set_common_options(options, where, limit, reverse)
 
 
@@ -290,8 +294,10 @@ def select_range(
         return build_scan_options(start, end, prefix, where, limit, reverse)
     if start or end is not None or prefix is not None:
         raise InvalidArgumentError("routes cannot be combined with start, end or prefix")
-    return build_route_options(
+    options = build_route_options(
         [routes] if isinstance(routes, str) else routes, since, until, where, limit, reverse)
+    options.require_time = since is not None or until is not None
+    return options
 
 
 def build_query_options(
@@ -301,9 +307,16 @@ def build_query_options(
     interval_us = None
     if interval is not None:
         interval_us = max(0, min(interval // timedelta(microseconds=1), sys.maxsize))
-    name_lists = [[names] if isinstance(names, str) else list(names)
-                  for names in (columns, group_by)]
-    return call_native(_native.QueryOptions, scan, *name_lists, interval_us, time_zone)
+    return call_native(_native.QueryOptions, scan, _list_names(columns), _list_names(group_by),
+                       interval_us, time_zone)
+
+
+def _list_names(names: Names) -> list[str]:
+    if not isinstance(names, str):
+        return list(names)
+    if "," in names:
+        raise InvalidArgumentError(f"{names!r} may be one column or several; pass a list of names")
+    return [names]
 
 
 def build_change_options(
@@ -314,7 +327,11 @@ def build_change_options(
         raise InvalidArgumentError(f"shard is {shard}; it must be (index, count), counting from 0")
     if cursor == "":
         raise InvalidArgumentError("cursor is empty; pass None to read every record")
-    return call_native(_native.ChangeOptions, scan, index, count, cursor or "")
+    options = call_native(_native.ChangeOptions, scan, index, count, cursor or "")
+    if options.adopt_time_filter_of_cursor():
+        warnings.warn("this cursor omits the keys that have no time; to include them, start with "
+                      "an empty copy and without a cursor", stacklevel=3)
+    return options
 
 
 def _set_common_options(

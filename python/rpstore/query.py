@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from typing import Any
 from zoneinfo import ZoneInfo
@@ -14,6 +14,8 @@ from rpstore.key_codec import convert_from_microseconds, convert_to_microseconds
 
 Constant = str | bytes | bool | int | float | Decimal | datetime
 
+_BYTE_TYPES = (bytes, bytearray, memoryview)
+_NUMBER_TYPES = (int, float, Decimal)
 _OPERATORS = ["=", "!=", "<", "<=", ">", ">="]  # In the order of the C++ enum Comparison.
 
 
@@ -29,16 +31,35 @@ class Condition:
 Where = str | Condition | Iterable[str | Condition]
 
 
-def _format_constant(constant: Constant) -> str | bytes:
-    if isinstance(constant, (str, bytes)):
+def _format_time(column: str, time: datetime) -> str:
+    if column != "time":
+        raise InvalidArgumentError(
+            f"only the column time compares with a datetime; {column!r} compares as text, so pass "
+            "a str in the format of its cells")
+    time_us = convert_to_microseconds(time)
+    offset = time.utcoffset() or timedelta()
+    # RFC 3339 has no seconds in an offset.
+    zone = timezone(offset - offset % timedelta(minutes=1))
+    return convert_from_microseconds(time_us, zone).isoformat()
+
+
+def _format_constant(column: str, constant: object) -> str | bytes:
+    """Ignores how a subclass, such as an enum, formats itself."""
+    if isinstance(constant, str):
         return constant
+    if isinstance(constant, _BYTE_TYPES):
+        return bytes(constant)
     if isinstance(constant, datetime):
-        return convert_from_microseconds(convert_to_microseconds(constant)).isoformat()
-    if not isinstance(constant, (int, float, Decimal)):
+        return _format_time(column, constant)
+    if isinstance(constant, bool):
+        return "true" if constant else "false"
+    if not isinstance(constant, _NUMBER_TYPES):
         raise TypeError(f"a condition cannot compare with {constant!r}")
     if not Decimal(constant).is_finite():
         raise InvalidArgumentError(f"a condition cannot compare with {constant!r}")
-    return str(constant).lower()
+    if isinstance(constant, Decimal):
+        return Decimal.__str__(constant).lower()
+    return int.__repr__(constant) if isinstance(constant, int) else float.__repr__(constant)
 
 
 def _convert_condition(condition: str | Condition) -> _native.Condition:
@@ -48,10 +69,11 @@ def _convert_condition(condition: str | Condition) -> _native.Condition:
     if operator not in _OPERATORS:
         raise InvalidArgumentError(f"operator {operator!r} is not one of {' '.join(_OPERATORS)}")
     values = condition.values
-    if isinstance(values, (str, bytes)) or not isinstance(values, Iterable):
+    # A combination of flags is an iterable int.
+    if isinstance(values, (str, *_BYTE_TYPES, *_NUMBER_TYPES)) or not isinstance(values, Iterable):
         values = [values]
     return call_native(_native.Condition, condition.column, _OPERATORS.index(operator),
-                       list(map(_format_constant, values)))
+                       [_format_constant(condition.column, value) for value in values])
 
 
 def convert_conditions(where: Where) -> list[_native.Condition]:

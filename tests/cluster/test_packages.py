@@ -182,26 +182,6 @@ def test_python_accepts_an_infinite_timeout_and_a_huge_limit(rpstore, cluster):
             rpstore.Client(cluster.seeds, timeout=float(timeout))
 
 
-def test_sigint_interrupts_a_blocked_python_call(install_root, cluster):
-    for node in cluster.nodes[1:]:
-        node.kill()
-    result = run_python(install_root, """
-        import os, signal, sys, threading, time, rpstore
-        signal.signal(signal.SIGINT, signal.default_int_handler)
-        client = rpstore.Client(sys.argv[1], timeout=4)
-        start_time = time.monotonic()
-        threading.Timer(0.5, os.kill, (os.getpid(), signal.SIGINT)).start()
-        try:
-            client.get("key")
-        except KeyboardInterrupt:
-            print(time.monotonic() - start_time)
-        """, cluster.seeds)
-    assert result.returncode == 0, result.stderr
-    elapsed_seconds = float(result.stdout)
-    with known_bug("python-call-ignores-sigint"):
-        assert elapsed_seconds < 2.5
-
-
 def test_python_refuses_a_lone_surrogate_as_an_invalid_argument(rpstore, client, shared_cluster):
     text = os.fsdecode(b"surrogate/\xff")
 

@@ -46,6 +46,24 @@ Result<std::uint64_t> HashSelection(const ChangeOptions& options, const KeyRange
   return ComputeChecksum(bytes);
 }
 
+// Bounds that enclose all its routes do not change a selection, nor does `require_time` beside a
+// time bound. The command line states both, and programs need not.
+bool IsHashOfSelection(std::uint64_t hash, ChangeOptions options) {
+  std::vector<KeyRange> ranges = {NormalizeRange(options.from, options.to)};
+  if (!options.routes) return HashSelection(options, ranges.front()) == hash;
+  const Result<RouteFilter> filter = RouteFilter::Create(*options.routes);
+  if (!filter) return false;
+  const KeyRange bounds = filter->GetBounds();
+  if (ranges.front().Intersect(bounds) == bounds)
+    ranges.insert(ranges.end(), {bounds, NormalizeRange("", std::nullopt)});
+  const auto has_hash = [&](const KeyRange& range) {
+    return HashSelection(options, range) == hash;
+  };
+  if (std::ranges::any_of(ranges, has_hash)) return true;
+  options.require_time = !options.require_time;
+  return (options.routes->since || options.routes->until) && std::ranges::any_of(ranges, has_hash);
+}
+
 // Appends `range` to `intervals`, or extends the last one if they touch.
 void AppendInterval(const KeyRange& range, std::vector<KeyInterval>& intervals) {
   if (intervals.empty() || intervals.back().to != range.low) intervals.push_back({range.low});
@@ -100,7 +118,7 @@ class ChangeWindow final : public Operation {
     if (!hash) return MakeError(hash.error());
     if (options_.cursor.empty()) return ChangeCursor{.selection_hash = *hash};
     Result<ChangeCursor> cursor = DecodeCursor(options_.cursor);
-    if (!cursor || cursor->selection_hash == *hash) return cursor;
+    if (!cursor || IsHashOfSelection(cursor->selection_hash, options_)) return cursor;
     return MakeError(StatusCode::kInvalidArgument,
                      "the cursor belongs to another range, list of routes, time range or shard");
   }
@@ -269,6 +287,11 @@ class ChangeWindow final : public Operation {
 };
 
 }  // namespace
+
+bool IsCursorOfSelection(const ChangeOptions& options) {
+  const Result<ChangeCursor> cursor = DecodeCursor(options.cursor);
+  return cursor && IsHashOfSelection(cursor->selection_hash, options);
+}
 
 void StartChangeWindow(Context& context, ChangeOptions options, TimePoint start_time,
                        ClientCore::ChangeConsumer consume, Callback<ChangeEnd> done) {

@@ -1,0 +1,180 @@
+"""Python calls and streams that fail, are cancelled, or are interrupted by a signal."""
+
+import asyncio
+import gc
+import signal
+import threading
+from contextlib import closing, contextmanager
+
+import pytest
+
+from record_files import import_records, make_records
+from test_packages import run_python
+
+RECORD_COUNT = 100_000  # Two pages of a stream.
+
+
+@pytest.fixture(scope="module")
+def records(shared_cluster):
+    import_records(shared_cluster, make_records("R1/", RECORD_COUNT, value_bytes=20))
+    return shared_cluster
+
+
+@contextmanager
+def pause_nodes(cluster):
+    for node in cluster.nodes:
+        node.pause()
+    try:
+        yield
+    finally:
+        for node in cluster.nodes:
+            node.resume()
+
+
+class AlarmError(Exception):
+    pass
+
+
+@contextmanager
+def expect_alarm():
+    def raise_alarm(*_):
+        raise AlarmError
+
+    previous_handler = signal.signal(signal.SIGVTALRM, raise_alarm)
+    timer = threading.Timer(0.2, signal.pthread_kill, (threading.get_ident(), signal.SIGVTALRM))
+    try:
+        with pytest.raises(AlarmError):
+            timer.start()
+            yield
+    finally:
+        timer.join()
+        signal.signal(signal.SIGVTALRM, previous_handler)
+
+
+def test_failed_stream_raises_again(rpstore):
+    async def check_async_stream():
+        async with rpstore.AsyncClient("127.0.0.1:1") as client:
+            stream = client.scan_routes_stream(["R/1"])
+            for _ in range(2):
+                with pytest.raises(rpstore.InvalidArgumentError):
+                    await anext(stream)
+
+    asyncio.run(check_async_stream())
+    with rpstore.Client("127.0.0.1:1") as client:
+        for stream in 2 * [client.scan_routes_stream(["R/1"]), client.scan_stream(where="a")]:
+            with pytest.raises(rpstore.InvalidArgumentError):
+                next(stream)
+
+
+def test_interrupted_stream_continues(rpstore, records):
+    with rpstore.Client(records.seeds, timeout=600) as client:
+        stream = client.scan_stream(prefix="R1/")
+        with pause_nodes(records), expect_alarm():
+            next(stream)
+        assert len(dict(stream)) == RECORD_COUNT
+
+
+def test_asyncio_stream_continues_after_cancelled_waits(rpstore, records):
+    async def read_keys():
+        keys = []
+        async with rpstore.AsyncClient(records.seeds, timeout=600) as client:
+            stream = client.scan_stream(prefix="R1/")
+            while True:
+                try:
+                    async with asyncio.timeout(0):
+                        async for key, _ in stream:
+                            keys.append(key)
+                    return keys
+                except TimeoutError:
+                    await asyncio.sleep(0.001)
+
+    keys = asyncio.run(read_keys())
+    assert len(keys) == RECORD_COUNT and keys == sorted(set(keys))
+
+
+def test_asyncio_stream_whose_loop_has_ended_raises(rpstore, records):
+    async def wait_for_record(stream):
+        await asyncio.wait_for(anext(stream), 0.1)
+
+    stream = rpstore.AsyncClient(records.seeds, timeout=600).scan_stream()
+    with pause_nodes(records):
+        for expected_error in TimeoutError, rpstore.UnavailableError, rpstore.UnavailableError:
+            with pytest.raises(expected_error):
+                asyncio.run(wait_for_record(stream))
+
+
+def test_interrupted_write_precedes_the_next_one(rpstore, records):
+    with rpstore.Client(records.seeds, timeout=600) as client:
+        with pause_nodes(records):
+            for value in "first", "never sent":
+                with expect_alarm():
+                    client.put("ordered", value)
+        with pytest.raises(rpstore.AlreadyExistsError):
+            client.insert("ordered", "second")
+        assert client.get("ordered") == b"first"
+
+
+def test_cancelled_asyncio_reads_do_not_delay_close(rpstore, records):
+    async def cancel_reads():
+        client = rpstore.AsyncClient(records.seeds, timeout=600)
+        calls = asyncio.gather(client.query("R1"), client.scan(), client.get("key"),
+                               client.read_changes("R1"), anext(client.scan_stream()))
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(calls, 0.2)
+        del calls
+        gc.collect()
+        await asyncio.wait_for(client.close(), 60)
+
+    with pause_nodes(records):
+        asyncio.run(cancel_reads())
+
+
+@pytest.mark.parametrize("call", ["query('R1')", "put('key', '')"])
+@pytest.mark.parametrize("function", ["run_blocking()", "asyncio.run(run_async())"])
+def test_sigint_ends_a_program_whose_call_waits(install_root, records, function, call):
+    with pause_nodes(records):
+        result = run_python(install_root, f"""
+            import asyncio, os, signal, sys, threading, rpstore
+            def run_blocking():
+                with rpstore.Client(sys.argv[1], timeout=600) as client:
+                    client.{call}
+            async def run_async():
+                async with rpstore.AsyncClient(sys.argv[1], timeout=600) as client:
+                    await client.{call}
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
+            {function}""", records.seeds)
+    assert result.returncode == -signal.SIGINT, result.stderr
+
+
+def test_interrupted_delivery_ends_every_asyncio_call(rpstore, records, monkeypatch):
+    def interrupt_delivery(*_):
+        monkeypatch.setattr(rpstore._native.CallQueue, "take_outcome", take_outcome)
+        raise KeyboardInterrupt
+
+    async def put_records():
+        async with rpstore.AsyncClient(records.seeds, timeout=600) as client:
+            calls = asyncio.gather(*(client.put(f"k{index}", "") for index in range(20)),
+                                   return_exceptions=True)
+            return await asyncio.wait_for(calls, 60)
+
+    take_outcome = rpstore._native.CallQueue.__dict__["take_outcome"]
+    monkeypatch.setattr(rpstore._native.CallQueue, "take_outcome", interrupt_delivery)
+    with closing(asyncio.new_event_loop()) as loop:
+        task = loop.create_task(put_records())
+        with pytest.raises(KeyboardInterrupt):
+            loop.run_until_complete(task)
+        errors = list(filter(None, loop.run_until_complete(task)))
+    assert list(map(type, errors)) == [rpstore.OutcomeUnknownError]
+
+
+def test_asyncio_client_closes_after_the_main_thread_has_returned(install_root, records):
+    result = run_python(install_root, """
+        import asyncio, concurrent.futures.thread, sys, threading, rpstore
+        async def store_record():
+            async with rpstore.AsyncClient(sys.argv[1], timeout=600) as client:
+                threading.main_thread().join()
+                await client.put("key", "value")
+            print("closed")
+        threading.Thread(target=asyncio.run, args=(store_record(),)).start()""", records.seeds)
+    assert (result.stdout, result.stderr) == ("closed\n", "")
