@@ -15,7 +15,7 @@ namespace rpstore {
 // A scan whose result is a table. docs/guide/queries.md defines the columns and their types.
 struct QueryOptions {
   ScanOptions scan;  // The query sets `members` itself.
-  // If empty, the parts of the key and every member of the values.
+  // If empty or only "all", the parts of the key and every member of the values.
   std::vector<std::string> columns;
   // With either of these two, the result has one row per group: its `group_by` columns, "time" for
   // the start of its interval, and "count". `columns` must then be empty.

@@ -11,6 +11,7 @@ namespace {
 
 namespace chrono = std::chrono;
 
+constexpr chrono::microseconds kTick{1};
 constexpr std::string_view kZeroTime = "0000-00-00T00:00:00.000000";
 constexpr std::size_t kDateBytes = std::string_view("0000-00-00").size();
 constexpr std::size_t kMinuteBytes = std::string_view("0000-00-00T00:00").size();
@@ -71,6 +72,31 @@ std::optional<chrono::minutes> ConsumeUtcOffset(std::string_view& text) {
 
 }  // namespace
 
+std::optional<IsoTime> ParseIsoTime(std::string_view text) {
+  std::string local_text(absl::StripAsciiWhitespace({text.data(), text.size()}));
+  if (local_text.size() > kDateBytes && local_text[kDateBytes] == ' ') local_text[kDateBytes] = 'T';
+  const std::size_t offset_start =
+      std::min(local_text.find_first_of("ZzU+-", kDateBytes), local_text.size());
+  const std::string offset_text = local_text.substr(offset_start);
+  local_text.resize(offset_start);
+  absl::Time local_time;
+  const auto matches_format = [&](const char* format) {
+    return absl::ParseTime(format, local_text, &local_time, nullptr);
+  };
+  constexpr std::array kFormats = {"%E4Y-%m-%d%ET%H:%M:%E*S", "%E4Y-%m-%d%ET%H:%M", "%E4Y-%m-%d"};
+  // Abseil also accepts "infinite-future".
+  if (local_text.empty() || !absl::ascii_isdigit(local_text.front()) ||
+      !std::ranges::any_of(kFormats, matches_format)) {
+    return std::nullopt;
+  }
+  if (offset_text.empty()) return IsoTime{ToTimestamp(local_time)};
+  absl::Time local_epoch = absl::UnixEpoch();
+  if (offset_text != "UTC" && !absl::ParseTime("%Ez", offset_text, &local_epoch, nullptr))
+    return std::nullopt;
+  return IsoTime{ToTimestamp(local_time),
+                 ToTimestamp(local_time + (local_epoch - absl::UnixEpoch()))};
+}
+
 std::string_view TimeFormatter::FormatTime(Timestamp time) {
   if (time < minute_ || time - minute_ >= chrono::minutes(1)) {
     minute_ = chrono::floor<chrono::minutes>(time);
@@ -107,25 +133,58 @@ bool TimeFormatter::IsSameTime(std::string_view text, Timestamp time) {
 
 Timestamp IntervalGrid::FindIntervalStart(Timestamp time) {
   if (time >= cached_from_ && time < cached_to_) return cached_start_;
-  constexpr Timestamp kMonday = chrono::sys_days(chrono::year(2001) / 1 / 1);
-  const Timestamp local_time = time + chrono::seconds(zone_.At(ToAbslTime(time)).offset);
-  const chrono::microseconds elapsed = ((local_time - kMonday) % length_ + length_) % length_;
-  const auto local_start = chrono::floor<chrono::seconds>(local_time - elapsed);
-  const chrono::microseconds fraction = local_time - elapsed - local_start;
-  // A clock change may have skipped the start, or repeated it.
-  const absl::TimeZone::TimeInfo start =
-      zone_.At(absl::ToCivilSecond(ToAbslTime(local_start), absl::UTCTimeZone()));
-  if (start.kind == absl::TimeZone::TimeInfo::SKIPPED) {
-    cached_start_ = ToTimestamp(start.trans);
-  } else {
-    const Timestamp later_start = ToTimestamp(start.post) + fraction;
-    cached_start_ = later_start <= time ? later_start : ToTimestamp(start.pre) + fraction;
-  }
+  cached_start_ =
+      length_ < chrono::days(1) ? FindShortIntervalStart(time) : FindLongIntervalStart(time);
+  const Timestamp local_time = ToLocalTime(time);
+  cached_from_ = cached_start_;
   // An offset changes only at a whole second.
-  const Timestamp second = chrono::floor<chrono::seconds>(time);
-  cached_from_ = std::max(second, time - elapsed);
-  cached_to_ = std::min(second + chrono::seconds(1), time - elapsed + length_);
+  cached_to_ = std::min<Timestamp>(chrono::floor<chrono::seconds>(time) + chrono::seconds(1),
+                                   time + (FloorLocalTime(local_time) + length_ - local_time));
   return cached_start_;
+}
+
+Timestamp IntervalGrid::ToLocalTime(Timestamp time) const {
+  return time + chrono::seconds(zone_.At(ToAbslTime(time)).offset);
+}
+
+Timestamp IntervalGrid::FloorLocalTime(Timestamp local_time) const {
+  constexpr Timestamp kMonday = chrono::sys_days(chrono::year(2001) / 1 / 1);
+  return local_time - ((local_time - kMonday) % length_ + length_) % length_;
+}
+
+absl::TimeZone::TimeInfo IntervalGrid::FindOccurrences(Timestamp local_time) const {
+  return zone_.At(absl::ToCivilSecond(ToAbslTime(local_time), absl::UTCTimeZone()));
+}
+
+// An interval starts whenever the clock shows a multiple of the length, or jumps across one.
+Timestamp IntervalGrid::FindShortIntervalStart(Timestamp time) const {
+  while (true) {
+    const chrono::microseconds offset = ToLocalTime(time) - time;
+    const Timestamp local_start = FloorLocalTime(time + offset);
+    Timestamp earlier = local_start - offset;
+    if (ToLocalTime(earlier) == local_start) return earlier;
+    // Bisects for the transition, since Abseil lists none beyond 400 years from now.
+    while (time - earlier > kTick) {
+      const Timestamp middle = earlier + (time - earlier) / 2;
+      (ToLocalTime(middle) - middle == offset ? time : earlier) = middle;
+    }
+    if (FloorLocalTime(ToLocalTime(earlier)) != local_start) return time;
+    time = earlier;
+  }
+}
+
+// An interval starts when the clock first reaches a multiple of the length.
+Timestamp IntervalGrid::FindLongIntervalStart(Timestamp time) const {
+  using TimeInfo = absl::TimeZone::TimeInfo;
+  Timestamp latest_local_time = ToLocalTime(time);
+  if (const TimeInfo current = FindOccurrences(latest_local_time);
+      current.kind == TimeInfo::REPEATED && time >= ToTimestamp(current.trans)) {
+    latest_local_time = ToLocalTime(ToTimestamp(current.trans) - kTick);
+  }
+  const Timestamp local_start = FloorLocalTime(latest_local_time);
+  const TimeInfo start = FindOccurrences(local_start);
+  if (start.kind == TimeInfo::SKIPPED) return ToTimestamp(start.trans);
+  return ToTimestamp(start.pre) + (local_start - chrono::floor<chrono::seconds>(local_start));
 }
 
 }  // namespace rpstore::query

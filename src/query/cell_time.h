@@ -12,6 +12,15 @@
 // The times of a result in a time zone. Both classes are fastest for ascending or descending times.
 namespace rpstore::query {
 
+struct IsoTime {
+  Timestamp local_time;              // The date and time of day, as if they were in UTC.
+  std::optional<Timestamp> instant;  // Not set without a UTC offset.
+};
+
+// Parses a date such as 2027-01-08, with an optional time of day after "T" or a space, and then an
+// optional UTC offset.
+std::optional<IsoTime> ParseIsoTime(std::string_view text);
+
 // Formats times as 2027-01-08T07:00:00.000000+01:00.
 class TimeFormatter {
  public:
@@ -29,7 +38,8 @@ class TimeFormatter {
   std::size_t size_ = 0;
 };
 
-// Divides time into intervals by the clock of a zone, counted from a Monday's midnight.
+// Divides time into runs of instants by the clock of a zone, counted from a Monday's midnight. If
+// the clock goes back, a repeated start begins another interval only if it is shorter than a day.
 class IntervalGrid {
  public:
   // `length` must be positive.
@@ -39,6 +49,12 @@ class IntervalGrid {
   Timestamp FindIntervalStart(Timestamp time);
 
  private:
+  Timestamp ToLocalTime(Timestamp time) const;
+  Timestamp FloorLocalTime(Timestamp local_time) const;
+  absl::TimeZone::TimeInfo FindOccurrences(Timestamp local_time) const;
+  Timestamp FindShortIntervalStart(Timestamp time) const;
+  Timestamp FindLongIntervalStart(Timestamp time) const;
+
   std::chrono::microseconds length_;
   absl::TimeZone zone_;
   // The times in [cached_from_, cached_to_) are in the interval from `cached_start_`.

@@ -17,6 +17,11 @@ bool ConsumeByte(std::string_view& text, char byte) {
   return true;
 }
 
+// Returns 1 or -1.
+int ConsumeSign(std::string_view& text) {
+  return !ConsumeByte(text, '+') && ConsumeByte(text, '-') ? -1 : 1;
+}
+
 std::string_view ConsumeDigits(std::string_view& text) {
   const std::string_view digits(text.begin(), std::ranges::find_if_not(text, absl::ascii_isdigit));
   text.remove_prefix(digits.size());
@@ -32,22 +37,22 @@ std::size_t ConsumeZeros(std::string_view& text) {
 
 std::optional<std::int64_t> ConsumeExponent(std::string_view& text) {
   if (!ConsumeByte(text, 'e') && !ConsumeByte(text, 'E')) return 0;
-  const bool is_negative = !ConsumeByte(text, '+') && ConsumeByte(text, '-');
+  const int sign = ConsumeSign(text);
   const std::string_view digits = ConsumeDigits(text);
   if (digits.empty()) return std::nullopt;
   std::int64_t exponent = 0;
   for (const char digit : digits) exponent = std::min(exponent * 10 + (digit - '0'), kMaxExponent);
-  return is_negative ? -exponent : exponent;
+  return sign * exponent;
 }
 
 }  // namespace
 
 std::optional<DecimalNumber> DecimalNumber::Parse(std::string_view text) {
   DecimalNumber number;
-  number.sign_ = ConsumeByte(text, '-') ? -1 : 1;
+  number.sign_ = ConsumeSign(text);
   number.head_ = ConsumeDigits(text);
-  if (number.head_.empty()) return std::nullopt;
-  if (ConsumeByte(text, '.') && (number.tail_ = ConsumeDigits(text)).empty()) return std::nullopt;
+  if (ConsumeByte(text, '.')) number.tail_ = ConsumeDigits(text);
+  if (number.head_.empty() && number.tail_.empty()) return std::nullopt;
   const std::optional<std::int64_t> exponent = ConsumeExponent(text);
   if (!exponent || !text.empty()) return std::nullopt;
   ConsumeZeros(number.head_);

@@ -11,7 +11,8 @@ namespace rpstore::query {
 // points into the text that it was parsed from.
 class DecimalNumber {
  public:
-  // Accepts a JSON number, also with leading zeros. An exponent saturates at 15 digits.
+  // Accepts a JSON number, also with leading zeros or as in +5, .5 and 5. An exponent saturates at
+  // 15 digits.
   static std::optional<DecimalNumber> Parse(std::string_view text);
 
   // Returns the number rounded down and clamped to the range from 0 to 10^18.

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "query/cell_time.h"
 
 namespace rpstore::query {
 namespace {
@@ -13,7 +14,7 @@ namespace {
 // With more, searching a value for each text takes longer than parsing it.
 constexpr std::size_t kMaxSearchedTexts = 3;
 
-Result<Timestamp> ParseTime(const std::string& text) {
+Result<IsoTime> ParseTimeConstant(const std::string& text) {
   absl::Time time;
   if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -21,7 +22,15 @@ Result<Timestamp> ParseTime(const std::string& text) {
                      "2027-01-08T06:00:00Z, or the column value.time for a member",
                      text);
   }
-  return Timestamp(std::chrono::microseconds(absl::ToUnixMicros(time)));
+  const Timestamp instant(std::chrono::microseconds(absl::ToUnixMicros(time)));
+  return IsoTime{ParseIsoTime(text).value_or(IsoTime{instant}).local_time, instant};
+}
+
+// A CSV file may have spaces beside its commas.
+std::string_view TrimSpaces(std::string_view text) {
+  while (text.starts_with(' ')) text.remove_prefix(1);
+  while (text.ends_with(' ')) text.remove_suffix(1);
+  return text;
 }
 
 bool ContainsText(std::string_view value, std::string_view text) {
@@ -47,14 +56,17 @@ Result<Predicate> Predicate::Create(const Condition& condition) {
   predicate.texts_ = condition.values;
   std::ranges::sort(predicate.texts_);
   for (const std::string& text : predicate.texts_) {
-    if (const auto number = DecimalNumber::Parse(text)) predicate.numbers_.push_back(*number);
+    if (const auto number = DecimalNumber::Parse(TrimSpaces(text)))
+      predicate.numbers_.push_back(*number);
     if (predicate.source_.kind != ColumnSource::Kind::kTime) continue;
-    const Result<Timestamp> time = ParseTime(text);
+    const Result<IsoTime> time = ParseTimeConstant(text);
     if (!time) return MakeError(time.error());
-    predicate.times_.push_back(*time);
+    predicate.times_.push_back(time->instant.value_or(time->local_time));
+    predicate.local_times_.push_back(time->local_time);
   }
   std::ranges::sort(predicate.numbers_);
   std::ranges::sort(predicate.times_);
+  std::ranges::sort(predicate.local_times_);
   predicate.DescribeIntegers();
   return predicate;
 }
@@ -93,14 +105,32 @@ bool Predicate::Compare(const Cell& cell, const Constants& constants) const {
 
 bool Predicate::MatchesCell(const JsonValue& cell) const {
   if (cell.type == JsonType::kNull) return false;
-  const bool is_number = cell.type == JsonType::kNumber;
-  const bool is_ordering = comparison_ > Comparison::kNotEqual;
-  // An import from CSV stores numbers as strings, and "999" must not exceed 1000.
-  if (is_ordering ? !numbers_.empty() : is_number) {
+  if (!times_.empty()) return MatchesTimeMember(cell.text);
+  if (cell.type == JsonType::kNumber) {
+    if (numbers_.empty()) return comparison_ == Comparison::kNotEqual;
     const std::optional<DecimalNumber> number = DecimalNumber::Parse(cell.text);
     return number && Compare(*number, numbers_);
   }
-  return !is_number && Compare(cell.text, texts_);
+  // An import from CSV stores numbers as strings, and "999" must not exceed 1000.
+  if (IsNumericOrdering()) {
+    const std::string_view text = TrimSpaces(cell.text);
+    if (text.empty()) return false;
+    if (const auto number = DecimalNumber::Parse(text)) return Compare(*number, numbers_);
+  }
+  return Compare(cell.text, texts_);
+}
+
+bool Predicate::MatchesTimeMember(std::string_view text) const {
+  const std::optional<IsoTime> time = ParseIsoTime(text);
+  if (!time) return comparison_ == Comparison::kNotEqual;
+  return time->instant ? Compare(*time->instant, times_) : Compare(time->local_time, local_times_);
+}
+
+bool Predicate::IsMisreadByPreviousRelease() const {
+  const auto is_new_number = [](const std::string& text) {
+    return DecimalNumber::Parse(TrimSpaces(text)) && text.find_first_of("+. ") != std::string::npos;
+  };
+  return !times_.empty() || IsNumericOrdering() || std::ranges::any_of(texts_, is_new_number);
 }
 
 std::optional<bool> Predicate::MatchesKey(std::string_view key) const {
@@ -113,8 +143,10 @@ std::optional<bool> Predicate::MatchesKey(std::string_view key) const {
 }
 
 bool Predicate::MayMatchMemberOf(std::string_view value) const {
-  if (comparison_ != Comparison::kEqual || !numbers_.empty() || texts_.size() > kMaxSearchedTexts)
+  if (comparison_ != Comparison::kEqual || !numbers_.empty() || !times_.empty() ||
+      texts_.size() > kMaxSearchedTexts) {
     return true;
+  }
   return std::ranges::any_of(texts_, [value](auto& text) { return ContainsText(value, text); }) ||
          value.find('\\') != std::string_view::npos;
 }

@@ -38,6 +38,9 @@ class Predicate {
     return comparison_ > Comparison::kNotEqual && !numbers_.empty();
   }
 
+  // Compatibility with 0.7.0: whether its nodes may select other records.
+  bool IsMisreadByPreviousRelease() const;
+
   // These two describe the predicate for the integers from 0 to below 10^18. For = and != they are
   // the listed ones, in ascending order, and for an ordering the matching ones.
   const std::vector<std::uint64_t>& integers() const { return integers_; }
@@ -53,6 +56,7 @@ class Predicate {
   Predicate() = default;
 
   void DescribeIntegers();
+  bool MatchesTimeMember(std::string_view text) const;
   template <typename Constants, typename Cell>
   bool Compare(const Cell& cell, const Constants& constants) const;
 
@@ -61,6 +65,7 @@ class Predicate {
   std::vector<std::string> texts_;
   std::vector<DecimalNumber> numbers_;
   std::vector<Timestamp> times_;
+  std::vector<Timestamp> local_times_;  // For a member without a UTC offset.
   std::vector<std::uint64_t> integers_;
   IntegerRange integer_range_;
 };

@@ -47,6 +47,7 @@ Result<TableQuery> TableQuery::Create(std::vector<std::string> columns,
     return MakeError(StatusCode::kInvalidArgument,
                      "columns cannot be combined with groups or an interval");
   }
+  if (columns.size() == 1 && columns.front() == "all") columns.clear();
   if (interval && (interval->count() <= 0 || *interval > kMaxInterval)) {
     return MakeError(StatusCode::kInvalidArgument,
                      "interval must be from 1 microsecond to {} years", kMaxInterval.count());

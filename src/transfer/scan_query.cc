@@ -1,6 +1,5 @@
 #include "transfer/scan_query.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,6 +8,8 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "client/scan/route_filter.h"
+#include "query/cell_time.h"
+#include "query/operand.h"
 #include "transfer/record_input.h"
 #include "transfer/time_parsing.h"
 
@@ -140,7 +141,8 @@ Result<ResolvedScanQuery> ResolveRouteQuery(const ScanQuery& query, RouteSelecti
   return ResolvedScanQuery{std::move(scan), std::move(*description)};
 }
 
-// A time needs its date, since "time>=06:00" would read as a filter by the time of day.
+// A time needs its date, since "time>=06:00" would read as a filter by the time of day. It keeps
+// its local time, with which a member without a UTC offset is compared.
 Result<Condition> ResolveCondition(const std::string& text, TimeParsingOptions options) {
   Result<Condition> condition = ParseCondition(text);
   if (!condition || condition->column != "time") return condition;
@@ -148,16 +150,32 @@ Result<Condition> ResolveCondition(const std::string& text, TimeParsingOptions o
   for (std::string& value : condition->values) {
     const Result<Timestamp> time = ParseTimestamp(value, options);
     if (!time) return MakeError(time.error().AddContext("the condition on time"));
-    value = FormatTimestamp(*time, absl::UTCTimeZone());
+    absl::TimeZone zone = *options.zone;
+    if (const auto stated = query::ParseIsoTime(value); stated && stated->instant == *time)
+      zone = absl::FixedTimeZone(
+          static_cast<int>((stated->local_time - *time) / std::chrono::seconds(1)));
+    value = FormatTimestamp(*time, zone);
   }
   return condition;
 }
 
-std::vector<std::string> SplitNames(const std::optional<std::string>& text) {
+Result<std::vector<std::string>> ParseNames(const std::optional<std::string>& text) {
   if (!text) return {};
-  std::vector<std::string> names = absl::StrSplit(*text, ',');
-  for (std::string& name : names) name = std::string(TrimCell(name));
-  return names;
+  return query::ParseOperandList(*text).map_error([&](const Status& error) {
+    return MakeStatus(error.code(), "the list of columns \"{}\" {}", *text, error.message());
+  });
+}
+
+Result<std::optional<std::chrono::microseconds>> ParseInterval(
+    const std::optional<std::string>& text) {
+  if (!text) return std::nullopt;
+  const Result<std::chrono::nanoseconds> duration = ParseDuration(*text);
+  if (duration && text->find('y') == std::string::npos)
+    return std::chrono::round<std::chrono::microseconds>(*duration);
+  return MakeError(StatusCode::kInvalidArgument,
+                   "interval \"{}\" is not a fixed length such as 15m, 1h30m, 1d or 2w; months and "
+                   "years have none",
+                   *text);
 }
 
 Status ResolveOutput(const ScanQuery& query, absl::TimeZone zone, ResolvedScanQuery& resolved) {
@@ -169,15 +187,13 @@ Status ResolveOutput(const ScanQuery& query, absl::TimeZone zone, ResolvedScanQu
   }
   if (query.counts_only) resolved.options.members.emplace();
   if (query.counts_only || (!has_groups && !query.columns)) return Status::Ok();
-  std::optional<std::chrono::microseconds> interval;
-  if (query.interval) {
-    const Result<std::chrono::nanoseconds> duration = ParseDuration(*query.interval);
-    if (!duration) return duration.error().AddContext("interval");
-    interval = std::chrono::round<std::chrono::microseconds>(*duration);
-  }
+  const auto interval = ParseInterval(query.interval);
+  if (!interval) return interval.error();
+  Result<std::vector<std::string>> names = ParseNames(has_groups ? query.group_by : query.columns);
+  if (!names) return names.error();
   Result<query::TableQuery> table =
-      query::TableQuery::Create(SplitNames(query.columns == "all" ? std::nullopt : query.columns),
-                                SplitNames(query.group_by), interval, zone);
+      has_groups ? query::TableQuery::Create({}, std::move(*names), *interval, zone)
+                 : query::TableQuery::Create(std::move(*names), {}, std::nullopt, zone);
   if (!table) return table.error();
   table->SetProjection(resolved.options);
   resolved.table = std::move(*table);

@@ -91,6 +91,7 @@ def test_command_line_filters_selects_and_groups(parcels):
     (["--columns", "all", "--group-by", "depot"], "cannot be combined"),
     (["--count", "--interval", "1h"], "cannot be combined"),
     (["--interval", "0s"], "interval must be"),
+    (["--interval", "1y"], "months and years have none"),
     (["--where", "grams"], "is not a column, one of"),
     (["--where", "time>06:00"], "the condition on time"),
 ])

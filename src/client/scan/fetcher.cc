@@ -136,7 +136,11 @@ wire::ScanRequest ScanFetcher::BuildMessage(const PlannedRequest& plan, std::uin
   message.set_accepts_pushed_adjustments(is_client_established_ && !options_.is_point_read &&
                                          !context_.view.is_transient());
   message.set_max_bytes(max_bytes);
-  message.set_query(options_.encoded_query);
+  if (options_.is_query_revised) {
+    message.set_revised_query(options_.encoded_query);
+  } else {
+    message.set_query(options_.encoded_query);
+  }
   if (options_.window != nullptr)
     options_.window->FillRequest(context_.runtime.Now(), *message.mutable_window());
   if (plan.read_position) *message.mutable_read_position() = *plan.read_position;

@@ -18,6 +18,7 @@ class ScanFetcher {
     Duration timeout{};
     std::string encoded_query;
     const WindowState* window = nullptr;  // Set if the scan reads only changes.
+    bool is_query_revised = false;        // See ScanRequest.revised_query.
   };
 
   // `on_change` runs after each reply, and must not destroy the fetcher.

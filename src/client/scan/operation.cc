@@ -128,6 +128,12 @@ class ScanOperation final : public Operation {
   // Returns null unless the scan has a valid condition or projection.
   const query::RecordQuery* GetQuery() const { return query_ ? query_->get() : nullptr; }
 
+  bool IsQueryRevised() const {
+    return GetQuery() != nullptr &&
+           std::ranges::any_of(GetQuery()->predicates(),
+                               &query::Predicate::IsMisreadByPreviousRelease);
+  }
+
   KeyRange NarrowToRoutes(KeyRange range) const {
     const RouteFilter* filter = GetRouteFilter();
     return filter == nullptr ? std::move(range) : range.Intersect(filter->GetBounds());
@@ -492,13 +498,14 @@ class ScanOperation final : public Operation {
   PieceProcessing processing_{query_.value_or(nullptr)};
   ScanStatsCollector stats_{start_time_};
   ScanReplyHandler replies_{context_, coverage_, stats_, has_limit_, GetWindowState()};
-  ScanFetcher fetcher_{context_,
-                       coverage_,
-                       replies_,
-                       stats_,
-                       {has_limit_, is_point_read_, consume_ != nullptr, timeout_,
-                        GetQuery() != nullptr ? EncodeQuery(*GetQuery()) : "", GetWindowState()},
-                       [this] { ScheduleAdvance(); }};
+  ScanFetcher fetcher_{
+      context_,
+      coverage_,
+      replies_,
+      stats_,
+      {has_limit_, is_point_read_, consume_ != nullptr, timeout_,
+       GetQuery() != nullptr ? EncodeQuery(*GetQuery()) : "", GetWindowState(), IsQueryRevised()},
+      [this] { ScheduleAdvance(); }};
   std::list<ReadBudget::Reservation> decode_reservations_;  // Of the pending jobs.
   CallbackGuard decode_guard_;
   ReadBudget::Reservation window_reservation_;

@@ -177,7 +177,8 @@ void ScanService::HandleScan(const Incoming& incoming) {
     return forwarder_.ForwardToOwner(std::move(forwarded));
   }
 
-  Result<std::shared_ptr<const query::RecordQuery>> query = DecodeQuery(request.query());
+  Result<std::shared_ptr<const query::RecordQuery>> query =
+      DecodeQuery(request.revised_query().empty() ? request.query() : request.revised_query());
   if (!query) return context_.transport.ReplyError(token, query.error());
   ExecutionTokens execution_tokens = AcquireExecutionTokens(groups);
   if (execution_tokens.empty()) {

@@ -144,7 +144,8 @@ class RandomRecords {
     if (column == "key") return key;
     if (column == "value") return DrawValue(key);
     if (column == "id" && DrawBelow(2) == 0) return key.substr(key.rfind('/') + 1);
-    if (DrawBelow(8) == 0) return DrawFrom({"-1", "0", "99.5", "1e2", "0100", "1e30", "", "R1"});
+    if (DrawBelow(8) == 0)
+      return DrawFrom({"-1", "0", "99.5", "1e2", "0100", "1e30", "", "R1", ".5", "+7"});
     const std::string json = DrawMemberValue(member.kind, key);
     JsonMemberReader reader;
     const std::optional<JsonValue> value = reader.ReadValue(json);

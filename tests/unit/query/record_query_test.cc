@@ -36,8 +36,23 @@ TEST(ConditionTest, ParsesOperatorsListsAndQuotes) {
     EXPECT_FALSE(ParseCondition(text)) << text;
 }
 
+TEST(ConditionTest, RefusesJoinedConditionsAndOtherQuotes) {
+  for (const auto& [text, advice] : {std::pair{"event=lost,grams>=1000", R"("grams>=1000")"},
+                                     {"n>=1 and n<2", R"("1 and n<2")"},
+                                     {"event='lost'", R"(write "lost")"},
+                                     {"depot=Köln, 'Oslo, Nord'", R"(write "Oslo, Nord")"},
+                                     {"`event`=lost", R"(write "event")"},
+                                     {"event=“lost”", R"(write "lost")"}}) {
+    const Result<Condition> condition = ParseCondition(text);
+    ASSERT_FALSE(condition) << text;
+    EXPECT_THAT(condition.error().message(), HasSubstr(advice));
+  }
+  EXPECT_EQ(ParseCondition("city='s-Hertogenbosch").value().values.front(), "'s-Hertogenbosch");
+}
+
 TEST(ConditionTest, FormatIsTheInverseOfParse) {
-  const Condition condition{"a =\\", Comparison::kNotEqual, {"", " x", "1,2", "\n\"", "é", "=y"}};
+  const Condition condition{
+      "a =\\", Comparison::kNotEqual, {"", " x", "1,2", "\n\"", "é", "=y", "'z'"}};
   EXPECT_EQ(ParseCondition(FormatCondition(condition)).value(), condition);
   EXPECT_EQ(FormatCondition({"grams", Comparison::kLess, {"5"}}), "grams<5");
 }
@@ -57,10 +72,47 @@ TEST(RecordQueryTest, NumbersCompareExactly) {
 TEST(RecordQueryTest, StringsAreOrderedAsNumbersOnlyAgainstANumber) {
   EXPECT_FALSE(MatchesCondition("n>=1000", R"({"n":"999"})"));
   EXPECT_TRUE(MatchesCondition("n>=1000", R"({"n":"01000"})"));
-  EXPECT_FALSE(MatchesCondition("n>=1000", R"({"n":"unknown"})"));
+  EXPECT_TRUE(MatchesCondition("n>=1000", R"({"n":" 1250"})"));
   EXPECT_FALSE(MatchesCondition("zip=1234", R"({"zip":"01234"})"));
   EXPECT_TRUE(MatchesCondition("depot>D10", R"({"depot":"D9"})"));
   EXPECT_TRUE(MatchesCondition("fragile=true", R"({"fragile":true})"));
+}
+
+TEST(RecordQueryTest, TextThatIsNoNumberComparesAsBytesUnlessItIsEmpty) {
+  for (const auto& [cell, is_less] :
+       {std::pair{"2026-12-30", true}, {"2027-01-09", false}, {"unknown", false}}) {
+    const std::string value = std::string(R"({"due":")") + cell + "\"}";
+    EXPECT_EQ(MatchesCondition("due<2027", value), is_less) << cell;
+    EXPECT_EQ(MatchesCondition("due>=2027", value), !is_less) << cell;
+  }
+  for (const char* condition : {"due<2027", "due>=2027"})
+    EXPECT_FALSE(MatchesCondition(condition, R"({"due":""})")) << condition;
+}
+
+TEST(RecordQueryTest, NumberMayHaveAPlusSignOrLackDigitsOnOneSideOfItsPoint) {
+  for (const std::string half : {".5", "+0.5", "+.5", "5.e-1"}) {
+    EXPECT_TRUE(MatchesCondition("kg=" + half, R"({"kg":0.5})")) << half;
+    EXPECT_FALSE(MatchesCondition("kg>" + half, R"({"kg":"0.25"})")) << half;
+    EXPECT_TRUE(MatchesCondition("kg>0.25", R"({"kg":")" + half + "\"}")) << half;
+  }
+  for (const char* text : {".", "+", "+-1", "-.e1"})
+    EXPECT_FALSE(DecimalNumber::Parse(text)) << text;
+}
+
+TEST(RecordQueryTest, MemberTimeOfAKeyWithoutPartsComparesAsATime) {
+  const auto matches = [](const std::string& comparison, const std::string& cell) {
+    return MatchesCondition("time" + comparison + "2027-01-08T07:00:00+01:00",
+                            R"({"time":")" + cell + "\"}", "plain key");
+  };
+  for (const char* cell : {"2027-01-08T06:00:00Z", "2027-01-08 01:00:00.000-0500",
+                           "2027-01-08 07:00", "2027-01-08 06:00:00 UTC", "2027-01-08T08:00+02"}) {
+    EXPECT_TRUE(matches("=", cell) && matches(">=", cell)) << cell;
+    EXPECT_FALSE(matches("!=", cell) || matches("<", cell)) << cell;
+  }
+  EXPECT_TRUE(matches("<", "2027-01-08") && matches(">", "2027-01-08T06:00:01Z"));
+  for (const char* cell :
+       {"", "noon", "08-01-27", "infinite-past", "2027-02-30", "2027-01-08 06:00 CET"})
+    EXPECT_FALSE(matches("<", cell) || matches(">=", cell)) << cell;
 }
 
 TEST(RecordQueryTest, MissingAndNullMembersMatchNothing) {
