@@ -4,6 +4,7 @@
 #include <array>
 #include <list>
 #include <set>
+#include <span>
 #include <string_view>
 #include <utility>
 
@@ -74,16 +75,31 @@ wire::AdminReply ListOtherAddresses(const Membership& membership) {
   return reply;
 }
 
-// A gateway gets no gossip. It passes the "revocation_digest" of its last reply, and gets the ids
-// of the revoked certificates if they differ.
-std::string AnswerPing(const Membership& membership, const Result<nlohmann::json>& arguments) {
+nlohmann::json SampleRunningNodes(const NodeContext& context) {
+  constexpr std::size_t kSampleSize = 3;
+  std::vector<const Peer*> peers;
+  for (const auto& [id, node] : context.membership.nodes()) {
+    if (node.up && node.mode == NodeMode::kActive) peers.push_back(&node.peer);
+  }
+  std::shuffle(peers.begin(), peers.end(), context.runtime.random());
+  nlohmann::json sample = nlohmann::json::array();
+  for (const Peer* peer : std::span(peers).first(std::min(peers.size(), kSampleSize)))
+    sample.push_back({{"id", ToInteger(peer->id)}, {"address", peer->address}});
+  return sample;
+}
+
+// A gateway gets no gossip. It passes the "revocation_digest" of its last reply, and gets some
+// running nodes, and the ids of the revoked certificates if they differ.
+std::string AnswerPing(const NodeContext& context, const Result<nlohmann::json>& arguments) {
+  const Membership& membership = context.membership;
   nlohmann::json result = {
       {"cluster_id", FormatHexId(membership.cluster_id())},
       {"cluster_version", GetClusterVersionName(membership.version_gate().version())}};
   const ClusterSettings& settings = membership.settings();
   const std::string digest = fmt::format("{:016x}", settings.revocation_digest);
-  if (arguments && arguments->contains("revocation_digest") &&
-      arguments->at("revocation_digest") != digest) {
+  if (!arguments || !arguments->contains("revocation_digest")) return admin::FormatJson(result);
+  result["contacts"] = SampleRunningNodes(context);
+  if (arguments->at("revocation_digest") != digest) {
     result["revocation_digest"] = digest;
     nlohmann::json& ids = result["revoked_ids"] = nlohmann::json::array();
     for (const auto& [id, description] : settings.revocations) ids.push_back(id);
@@ -112,7 +128,7 @@ class CommandDispatcher final : public AdminService {
       return {StatusCode::kInvalidArgument, "malformed AdminRequest"};
     if (request.command() == "ping") {  // A client selects a responsive node with it.
       SendResult(incoming.reply_token,
-                 AnswerPing(context_.membership, ParseArguments(request.arguments_json())));
+                 AnswerPing(context_, ParseArguments(request.arguments_json())));
       return Status::Ok();
     }
     if (request.command() == "list-addresses") {

@@ -12,6 +12,7 @@
 #include "client/call_queue.h"
 #include "client/client_core.h"
 #include "client/client_memory_control.h"
+#include "client/client_probes.h"
 #include "client/client_workers.h"
 #include "client/context.h"
 #include "client/deadline_writes.h"
@@ -434,6 +435,16 @@ void ClientMemoryControl::LimitBlockedWrites(Client& client, std::size_t max_byt
                                    core.LimitBlockedWrites(max_bytes);
                                    completion(Status::Ok());
                                  });
+}
+
+void ClientProbes::PingContacts(Client& client, ContactPings pings) {
+  client.implementation_->Submit(
+      std::function<void(Status)>(),
+      [pings = std::move(pings)](ClientCore& core, auto completion) mutable {
+        core.PingContacts(std::move(pings), [completion = std::move(completion)]() mutable {
+          completion(Status::Ok());
+        });
+      });
 }
 
 Runtime& ClientWorkers::GetRuntime(Client& client) { return client.implementation_->loop(); }

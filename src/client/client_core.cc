@@ -104,6 +104,10 @@ class RoutingClientCore final : public ClientCore {
                             std::move(done));
   }
 
+  void PingContacts(ContactPings pings, Task done) override {
+    client::StartPingContacts(context_, std::move(pings), std::move(done));
+  }
+
   // Small and large scans have one consumer, so both wait for it.
   void SetHeldResultBytes(std::size_t size_bytes) override {
     held_result_reservations_ = {context_.reads.small_scan_budget.Reserve(size_bytes),

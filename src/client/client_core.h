@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/key_region.h"
+#include "base/peer.h"
 #include "rpstore/changes.h"
 #include "rpstore/types.h"
 #include "runtime/runtime.h"
@@ -20,6 +21,15 @@ class ValueCounter;
 struct CountingScan {
   ScanOptions options;
   std::shared_ptr<query::ValueCounter> counter;
+};
+
+// Pings of consecutive entries in the list of a client's seeds and learned nodes.
+struct ContactPings {
+  std::vector<Peer> new_contacts;  // Are added to the list first.
+  std::size_t first_index = 0;     // Modulo the size of the list.
+  std::size_t count = 0;
+  std::string arguments_json;
+  std::function<void(const std::string& result_json)> on_reply;
 };
 
 // The client's logic, confined to one event loop. Client wraps it for threads; the simulator uses
@@ -58,6 +68,8 @@ class ClientCore {
   // "status", "buckets" and "config-get" are sent as kInspect, other commands as kAdminister.
   virtual void Administer(std::string command, std::string arguments_json,
                           Callback<Result<std::string>> done, CallTime call_time = {}) = 0;
+  // Sends each ping once. `done` runs when all have been answered or have failed.
+  virtual void PingContacts(ContactPings pings, Task done) = 0;
   // Sets how much of the read budget is taken by results that their consumer has not received yet.
   virtual void SetHeldResultBytes(std::size_t size_bytes) = 0;
   // Refuses some of the unsent writes that wait for failing groups, to make room for other calls.

@@ -7,11 +7,16 @@
 #include "base/logger.h"
 #include "base/metrics.h"
 #include "base/upgrade.h"
+#include "client/client_probes.h"
 
 namespace rpstore {
 namespace {
 
 constexpr std::chrono::seconds kProbeInterval{1};
+
+// The node that answers a probe may be cut off from the others, and have missed a revocation. So
+// this many further nodes are asked in turn, which covers a client's contacts within the lifetime.
+constexpr std::size_t kFurtherPingsPerProbe = 4;
 
 // After this long without an answered probe, the list of revoked certificates is outdated.
 constexpr std::chrono::seconds kRevocationListLifetime{10};
@@ -21,11 +26,28 @@ std::string GetStringMember(const nlohmann::json& object, const char* name) {
   return object.contains(name) && object[name].is_string() ? object[name].get<std::string>() : "";
 }
 
+void AddRevocations(const nlohmann::json& reply, RevocationList& revocations) {
+  if (!reply.contains("revoked_ids")) return;
+  for (const nlohmann::json& id : reply["revoked_ids"]) {
+    if (id.is_string()) revocations.Add(id);
+  }
+}
+
+std::vector<Peer> ParseContacts(const nlohmann::json& reply) {
+  std::vector<Peer> peers;
+  if (!reply.contains("contacts")) return peers;
+  for (const nlohmann::json& contact : reply["contacts"]) {
+    if (contact.contains("id") && contact["id"].is_number_unsigned())
+      peers.push_back(
+          {NodeId{contact["id"].get<std::uint64_t>()}, GetStringMember(contact, "address")});
+  }
+  return peers;
+}
+
 }  // namespace
 
-GatewayMonitor::GatewayMonitor(std::unique_ptr<Client> client,
-                               std::shared_ptr<const TlsContext> tls)
-    : client_(std::move(client)),
+GatewayMonitor::GatewayMonitor(Client& client, std::shared_ptr<const TlsContext> tls)
+    : client_(client),
       tls_(std::move(tls)),
       thread_([this](const std::stop_token& stop_token) { RunProbes(stop_token); }) {}
 
@@ -46,18 +68,16 @@ void GatewayMonitor::RunProbes(const std::stop_token& stop_token) {
 
 Status GatewayMonitor::ProbeCluster() {
   const auto start_time = BootClock::now();
-  const Result<std::string> text =
-      client_->Administer("ping", nlohmann::json{{"revocation_digest", revocation_digest_}}.dump());
+  const Result<std::string> text = client_.Administer("ping", FormatPingArguments());
   if (!text) return {StatusCode::kUnavailable, text.error().message()};
   const auto reply = nlohmann::json::parse(*text, nullptr, /*allow_exceptions=*/false);
   if (GetStringMember(reply, "cluster_id").find_first_not_of('0') == std::string::npos)
     return {StatusCode::kUnavailable, "the cluster is not initialized: run `rpstore init`"};
   if (tls_ && reply.contains("revoked_ids")) {
-    for (const nlohmann::json& id : reply["revoked_ids"]) {
-      if (id.is_string()) tls_->revocations()->Add(id);
-    }
+    AddRevocations(reply, *tls_->revocations());
     revocation_digest_ = GetStringMember(reply, "revocation_digest");
   }
+  PingNextContacts(reply);
   // Compatibility with 0.6.0: its nodes report no cluster version.
   const std::string name = GetStringMember(reply, "cluster_version");
   const ClusterVersion version =
@@ -66,6 +86,25 @@ Status GatewayMonitor::ProbeCluster() {
   revocation_expiry_time_ = start_time + kRevocationListLifetime;
   cluster_version_ = std::max(cluster_version_.value_or(version), version);
   return Status::Ok();
+}
+
+void GatewayMonitor::PingNextContacts(const nlohmann::json& reply) {
+  const auto merge_list =
+      [tls = tls_, cluster_id = GetStringMember(reply, "cluster_id")](const std::string& text) {
+        const auto other_reply = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+        if (GetStringMember(other_reply, "cluster_id") == cluster_id)
+          AddRevocations(other_reply, *tls->revocations());
+      };
+  ClientProbes::PingContacts(client_, {.new_contacts = ParseContacts(reply),
+                                       .first_index = next_contact_index_,
+                                       .count = tls_ ? kFurtherPingsPerProbe : 0,
+                                       .arguments_json = FormatPingArguments(),
+                                       .on_reply = merge_list});
+  next_contact_index_ += kFurtherPingsPerProbe;
+}
+
+std::string GatewayMonitor::FormatPingArguments() const {
+  return nlohmann::json{{"revocation_digest", revocation_digest_}}.dump();
 }
 
 Status GatewayMonitor::CheckReadiness() const {

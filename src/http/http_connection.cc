@@ -187,7 +187,31 @@ class HttpConnection final : public IdleConnection,
     parser_->body_limit(kMaxBodyBytes);
     parser_->header_limit(kMaxHeaderBytes);
     beast::get_lowest_layer(stream_).expires_after(kTimeout);
-    http::async_read_header(stream_, buffer_, *parser_, BindHandler(&HttpConnection::OnHeader));
+    header_bytes_ = 0;
+    ParseHeaderBytes();
+  }
+
+  // Beast applies its limit to each piece of a header, not to their sum.
+  void ParseHeaderBytes() {
+    beast::error_code error = http::error::need_more;
+    const std::size_t parsed_bytes = buffer_.size() > 0 ? parser_->put(buffer_.data(), error) : 0;
+    buffer_.consume(parsed_bytes);
+    header_bytes_ += parsed_bytes;
+    const bool needs_more = error == http::error::need_more;
+    if (header_bytes_ + (needs_more ? buffer_.size() : 0) > kMaxHeaderBytes)
+      return OnHeader(http::error::header_limit);
+    if (!needs_more) return OnHeader(error);
+    stream_.async_read_some(
+        buffer_.prepare(beast::read_size(buffer_, kMaxHeaderBytes)),
+        [self = this->shared_from_this()](beast::error_code failure, std::size_t read_bytes) {
+          self->buffer_.commit(read_bytes);
+          if (!failure) return self->ParseHeaderBytes();
+          if (failure == asio::error::eof) {
+            failure = self->parser_->got_some() ? http::error::partial_message
+                                                : http::error::end_of_stream;
+          }
+          self->OnHeader(failure);
+        });
   }
 
   void OnHeader(beast::error_code error) {
@@ -195,6 +219,7 @@ class HttpConnection final : public IdleConnection,
     arrival_time_ = Clock::now();
     memory_wait_ = {};
     if (!error && !IsReadMethod(parser_->get())) header_wait_ = GetActivity().receive_age;
+    if (!error && RefuseIfRevoked()) return;
     StartTransferStep(0);
     if (error || !beast::iequals(parser_->get()[http::field::expect], "100-continue"))
       return ReadBody(error);
@@ -276,10 +301,20 @@ class HttpConnection final : public IdleConnection,
   }
 
   // A connection can outlast the certificates of its handshake.
-  Status CheckCertificates() const {
+  Status CheckCertificates() {
     if (!context_.tls) return Status::Ok();
     if (HasExpired(caller_expiry_time_)) {
       return {StatusCode::kPermissionDenied, "the certificate of this connection has expired"};
+    }
+    if constexpr (std::is_same_v<Stream, TlsStream>) {
+      std::shared_ptr<SSL_CTX> current = context_.tls->AcquireNativeHandle();
+      const SSL* connection = stream_.native_handle();
+      if (current.get() != SSL_get_SSL_CTX(connection) && current != reloaded_tls_ &&
+          !IsClientTrusted(connection, current.get())) {
+        return {StatusCode::kPermissionDenied,
+                "the authority of this connection's certificate is no longer trusted"};
+      }
+      reloaded_tls_ = std::move(current);
     }
     if (!HasExpired(context_.tls->GetExpiryTime())) return Status::Ok();
     return {StatusCode::kUnavailable, "this node's certificate has expired"};
@@ -510,8 +545,10 @@ class HttpConnection final : public IdleConnection,
   Caller caller_;
   bool avoids_gzip_ = false;
   std::chrono::sys_seconds caller_expiry_time_;  // With TLS.
+  std::shared_ptr<SSL_CTX> reloaded_tls_;        // The latest files that have admitted the caller.
   beast::flat_buffer buffer_{std::size_t{2} * kMaxHeaderBytes};
   // These belong to the current request.
+  std::size_t header_bytes_ = 0;
   Clock::time_point arrival_time_;
   Duration header_wait_{};  // Of a write: how long before `arrival_time_` the kernel had it.
   Duration memory_wait_{};

@@ -24,10 +24,11 @@ HttpResponse MakeCheckResponse(const Status& status) {
 
 class HttpService {
  public:
-  HttpService(std::unique_ptr<Client> client, std::shared_ptr<const ServiceMonitor> monitor)
-      : monitor_(std::move(monitor)),
+  HttpService(std::unique_ptr<Client> client, const MonitorFactory& create_monitor)
+      : monitor_(create_monitor(*client)),
         handle_api_request_(CreateApiHandler(
-            std::move(client), std::bind_front(&ServiceMonitor::CheckUpgrade, monitor_))) {}
+            std::move(client), std::bind_front(&ServiceMonitor::CheckUpgrade, monitor_.get()))) {}
+  ~HttpService() { monitor_ = nullptr; }  // Before the client.
 
   void HandleRequest(HttpRequest request, Responder respond) {
     if (!request.path.starts_with("/v1/")) return respond(RenderPage(request));
@@ -79,7 +80,7 @@ class HttpService {
             .body = prometheus::TextSerializer().Serialize(families)};
   }
 
-  const std::shared_ptr<const ServiceMonitor> monitor_;
+  std::unique_ptr<const ServiceMonitor> monitor_;
   Metrics metrics_;
   prometheus::Histogram& scan_duration_ = RegisterHistogram("scan");
   prometheus::Histogram& write_duration_ = RegisterHistogram("write");
@@ -91,8 +92,8 @@ class HttpService {
 
 }  // namespace
 
-Result<std::unique_ptr<HttpServer>> StartHttpService(
-    HttpServiceOptions options, std::shared_ptr<const ServiceMonitor> monitor) {
+Result<std::unique_ptr<HttpServer>> StartHttpService(HttpServiceOptions options,
+                                                     const MonitorFactory& create_monitor) {
   options.server.memory_budget_bytes = options.body_memory_bytes;
   options.client.read_budget_bytes =
       std::max(options.body_memory_bytes / kBodyBytesPerReplyByte, kMinReadBudgetBytes);
@@ -103,7 +104,7 @@ Result<std::unique_ptr<HttpServer>> StartHttpService(
   return HttpServer::Start(
       options.server,
       std::bind_front(&HttpService::HandleRequest,
-                      std::make_shared<HttpService>(std::move(*client), std::move(monitor))));
+                      std::make_shared<HttpService>(std::move(*client), create_monitor)));
 }
 
 }  // namespace rpstore

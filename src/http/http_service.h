@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "http/http_server.h"
@@ -15,8 +16,11 @@ struct HttpServiceOptions {
   std::size_t body_memory_bytes = 0;
 };
 
-// Serves the JSON API, the dashboard, and the metrics and health checks of `monitor`.
+// Gets the service's client, which outlives the monitor.
+using MonitorFactory = std::function<std::unique_ptr<const ServiceMonitor>(Client&)>;
+
+// Serves the JSON API, the dashboard, and the metrics and health checks of a monitor.
 Result<std::unique_ptr<HttpServer>> StartHttpService(HttpServiceOptions options,
-                                                     std::shared_ptr<const ServiceMonitor> monitor);
+                                                     const MonitorFactory& create_monitor);
 
 }  // namespace rpstore

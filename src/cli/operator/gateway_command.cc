@@ -91,16 +91,15 @@ Result<std::unique_ptr<HttpServer>> StartGateway(const GatewayFlags& flags,
   if (!public_urls) return MakeError(public_urls.error());
   const auto tls = LoadTls(flags);
   if (!tls) return MakeError(tls.error());
-  auto probe_client = flags.connection.OpenClient();
-  if (!probe_client) return MakeError(probe_client.error());
-  return StartHttpService({.server = {.listen_address = flags.http_address,
-                                      .public_urls = *public_urls,
-                                      .tls_directory = tls_directory,
-                                      .compression_core_count = CountUsableCores(),
-                                      .revocations = *tls ? (*tls)->revocations() : nullptr},
-                           .client = flags.connection.GetClientOptions(),
-                           .body_memory_bytes = memory_limit_bytes / kMemoryLimitPerBodyByte},
-                          std::make_shared<GatewayMonitor>(std::move(*probe_client), *tls));
+  return StartHttpService(
+      {.server = {.listen_address = flags.http_address,
+                  .public_urls = *public_urls,
+                  .tls_directory = tls_directory,
+                  .compression_core_count = CountUsableCores(),
+                  .revocations = *tls ? (*tls)->revocations() : nullptr},
+       .client = flags.connection.GetClientOptions(),
+       .body_memory_bytes = memory_limit_bytes / kMemoryLimitPerBodyByte},
+      [&](Client& client) { return std::make_unique<GatewayMonitor>(client, *tls); });
 }
 
 // Returns once one of the blocked `signals` has arrived.

@@ -224,7 +224,7 @@ class ServerProcess {
                     .avoids_gzip_nearby = flags.public_urls.empty()},
          .client = {.seeds = {node_address}},
          .body_memory_bytes = flags.memory_limit.bytes / kMemoryLimitPerHttpBodyByte},
-        std::make_shared<NodeMonitor>(contexts));
+        [&](Client&) { return std::make_unique<NodeMonitor>(contexts); });
     if (!server) return server.error();
     http_server_ = std::move(*server);
     return Status::Ok();

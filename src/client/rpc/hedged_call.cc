@@ -193,4 +193,28 @@ void StartAdminister(Context& context, const std::string& command,
       });
 }
 
+void StartPingContacts(Context& context, ContactPings pings, Task done) {
+  struct Round {
+    std::function<void(const std::string&)> on_reply;
+    Task done;
+    std::size_t pending_count = 0;
+  };
+  for (const Peer& peer : pings.new_contacts) context.view.AddContact(peer);
+  const std::vector<Peer> contacts = context.view.contacts();
+  const std::size_t count = std::min(pings.count, contacts.size());
+  if (count == 0) return done();
+  const auto round =
+      std::make_shared<Round>(Round{std::move(pings.on_reply), std::move(done), count});
+  wire::AdminRequest request;
+  request.set_command("ping");
+  request.set_arguments_json(pings.arguments_json);
+  for (std::size_t offset = 0; offset < count; ++offset) {
+    CallCommand(context, contacts[(pings.first_index + offset) % contacts.size()], request,
+                context.timeout, [round](const Result<std::string>& result) {
+                  if (result) round->on_reply(*result);
+                  if (--round->pending_count == 0) round->done();
+                });
+  }
+}
+
 }  // namespace rpstore::client

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "client/client_core.h"
 #include "client/context.h"
 
 namespace rpstore::client {
@@ -24,5 +25,7 @@ void StartLocate(Context& context, std::string key, TimePoint deadline,
 void StartAdminister(Context& context, const std::string& command,
                      const std::string& arguments_json, TimePoint deadline,
                      Callback<Result<std::string>> done);
+
+void StartPingContacts(Context& context, ContactPings pings, Task done);
 
 }  // namespace rpstore::client

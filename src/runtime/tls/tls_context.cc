@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -112,6 +113,22 @@ Result<Credentials> LoadCredentials(const std::string& directory) {
   return Credentials{std::move(owner), *role};
 }
 
+// Returns why the `renewed` credentials cannot take the place of `current`, if so.
+Status CheckRenewal(SSL_CTX* current, Role role, const Result<Credentials>& renewed) {
+  if (!renewed) return renewed.error();
+  if (renewed->role != role)
+    return {StatusCode::kInvalidArgument, "the new certificate has another role"};
+  for (const auto& [purpose, name] : {std::pair(X509_PURPOSE_SSL_SERVER, "serverAuth"),
+                                      std::pair(X509_PURPOSE_SSL_CLIENT, "clientAuth")}) {
+    if (X509_check_purpose(SSL_CTX_get0_certificate(current), purpose, 0) == 1 &&
+        X509_check_purpose(SSL_CTX_get0_certificate(renewed->context.get()), purpose, 0) != 1) {
+      return MakeStatus(StatusCode::kInvalidArgument, "the new certificate does not allow {}",
+                        name);
+    }
+  }
+  return Status::Ok();
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& directory) {
@@ -163,20 +180,30 @@ void TlsContext::ReloadChangedFiles() const {
   std::string version = ReadFileVersions(directory_);
   if (version == loaded_version_) return;
   Result<Credentials> credentials = LoadCredentials(directory_);
-  if (credentials && credentials->role == role_) {
+  const Status status = CheckRenewal(context_.get(), role_, credentials);
+  if (status.ok()) {
     context_ = std::move(credentials->context);
     expiry_time_ = FindExpiryTime(context_.get());
     loaded_version_ = std::move(version);
     GetLogger().info("loaded new TLS files from {}", directory_);
   } else if (std::exchange(refused_version_, version) != version) {
-    GetLogger().warn(
-        "still using the previous TLS files of {}: {}", directory_,
-        credentials ? "the new certificate has another role" : credentials.error().message());
+    GetLogger().warn("still using the previous TLS files of {}: {}", directory_, status.message());
   }
 }
 
 std::chrono::sys_seconds GetPeerExpiryTime(const SSL* connection) {
   return FindChainExpiryTime(SSL_get0_verified_chain(connection));
+}
+
+bool IsClientTrusted(const SSL* connection, SSL_CTX* context) {
+  const std::shared_ptr<X509_STORE_CTX> verifier(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  RP_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
+                               SSL_get0_peer_certificate(connection),
+                               SSL_get_peer_cert_chain(connection)) == 1);
+  X509_STORE_CTX_set_default(verifier.get(), "ssl_client");
+  const bool is_trusted = X509_verify_cert(verifier.get()) == 1;
+  ERR_clear_error();
+  return is_trusted;
 }
 
 bool HasExpired(std::chrono::sys_seconds expiry_time) {

@@ -29,7 +29,7 @@ class TlsContext {
 
   // Returns the OpenSSL context for a new connection. At most once a second, it first loads the
   // directory again if a file has changed. Files that Load would refuse, or a certificate with
-  // another role, leave the previous credentials in use.
+  // another role or fewer purposes, leave the previous credentials in use.
   std::shared_ptr<SSL_CTX> AcquireNativeHandle() const;
   // Returns when this side's certificate or its authority expires. Reloads like
   // AcquireNativeHandle.
@@ -60,6 +60,8 @@ class TlsContext {
 
 // Returns when the peer's certificate or its authority expires. Requires a finished handshake.
 std::chrono::sys_seconds GetPeerExpiryTime(const SSL* connection);
+// Returns whether the authorities of `context` admit the client of the server's `connection`.
+bool IsClientTrusted(const SSL* connection, SSL_CTX* context);
 bool HasExpired(std::chrono::sys_seconds expiry_time);
 
 // Returns the role named by the subject's organizational unit. `certificate` may be null.
