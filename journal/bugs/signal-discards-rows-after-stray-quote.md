@@ -6,7 +6,8 @@
 
 **Cause.** The quote was judged only when its cell or the input ended.
 
-**Fix.** With a time column, the second enclosed row proves the quote stray, so the rows are released at once. Without one, a signal releases them if each line fills exactly the columns, as the end of a file does.
-Otherwise they may be one cell, and the import still names the first line that it did not store.
+**Fix.** A signal releases the rows, as the end of a file does, if each held line is a row. Otherwise they may be one cell, and the import still names the first line that it did not store.
+
+Releasing them at the second row with a valid time was built and undone: a closed cell can [quote such rows](multiline-cell-lines-become-records.md).
 
 **Tests.** `PipedImportTest.InterruptionDeliversTheRowsAfterAStrayQuote`.

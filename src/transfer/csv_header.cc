@@ -34,13 +34,11 @@ std::optional<CsvHeader> MatchHeader(std::string_view line,
     std::optional<CsvRow> names =
         CsvParser({delimiter, true}).ParseLine(line).value_or(std::nullopt);
     if (!names) continue;
-    // A header that pads its cells shows that padding is layout and not data.
-    const bool is_padded = CsvParser({delimiter}).ParseLine(line).value_or(std::nullopt) != names;
     names->resize(CountCellsWithoutBlankTail(*names));
     for (std::string& name : *names) name = std::string(TrimCell(name));
     if (std::none_of(required.begin(), required.end(),
                      [&](const std::string& name) { return FindColumns(*names, name).empty(); })) {
-      return CsvHeader{{delimiter, is_padded}, std::move(*names)};
+      return CsvHeader{{delimiter, IsPadded(line, delimiter)}, std::move(*names)};
     }
   }
   return std::nullopt;
@@ -90,6 +88,11 @@ std::optional<std::uint64_t> FindRowAboveHeader(const std::vector<NumberedLine>&
 }
 
 }  // namespace
+
+bool IsPadded(std::string_view line, char delimiter) {
+  return CsvParser({delimiter}).ParseLine(line).value_or(std::nullopt) !=
+         CsvParser({delimiter, true}).ParseLine(line).value_or(std::nullopt);
+}
 
 std::string RemoveQuotes(std::string_view line) {
   std::string text(line);

@@ -21,6 +21,8 @@ struct CsvHeader {
 Result<std::optional<CsvHeader>> FindHeader(LineReader& lines, const ColumnMapping& mapping,
                                             const CsvOptions& options);
 
+// A header that pads its cells shows that padding is layout and not data.
+bool IsPadded(std::string_view line, char delimiter);
 std::string RemoveQuotes(std::string_view line);
 Status MakeEnclosedRowsStatus(std::uint64_t last_line_number);
 

@@ -23,6 +23,7 @@ class CsvRecordParser final : public RecordParser {
       : lines_(lines),
         accepts_multiline_cells_(options.accepts_multiline_cells),
         delimiter_(header.dialect.delimiter),
+        is_header_padded_(header.dialect.trims_spaces),
         parser_(header.dialect),
         mapper_(header.names, mapping, options) {}
 
@@ -39,16 +40,16 @@ class CsvRecordParser final : public RecordParser {
       if (Status status = lines_.ValidateLine(line); !status.ok())
         row = MakeError(std::move(status));
       if (!row) return sink(line_number, MakeError(row.error()));
+      if (mapper_.HasHeaderNames(**row) && IsPadded(line, delimiter_) != is_header_padded_) {
+        return sink(line_number, MakeError(MakeAmbiguityStatus(
+                                     "only one of this header and the first has spaces around its "
+                                     "names, which are then no data; "
+                                     "import the rows from here on separately")));
+      }
       if (!mapper_.IsDataRow(**row)) return Status::Ok();
       return sink(line_number, mapper_.MapRow(std::move(**row)));
     }
     open_lines_.AppendLine(line_number, line);
-    // Two stray quotes, as in `"fragile` and a later `12"`, are valid CSV. Only a time column tells
-    // the rows between them from the lines of one cell with certainty.
-    if (mapper_.HasValidTime(SplitWithoutQuotes(line)) && ++open_row_count_ == 2) {
-      return RejectFirstOpenLine(
-          fmt::format("a quoted cell encloses other rows, up to line {}", line_number), sink);
-    }
     if (is_row_open) return Status::Ok();
     if (row) return DeliverMultilineRow(std::move(**row), line_number, sink);
     return RejectFirstOpenLine(
@@ -78,10 +79,11 @@ class CsvRecordParser final : public RecordParser {
 
  private:
   Status DeliverMultilineRow(CsvRow row, std::uint64_t last_line_number, const RecordSink& sink) {
-    const LineBuffer lines = TakeOpenLines();
+    const LineBuffer lines = std::exchange(open_lines_, {});
     const std::uint64_t line_number = lines.GetLineNumber(0);
     if (!mapper_.IsDataRow(row)) return Status::Ok();
-    if (!accepts_multiline_cells_ && mapper_.MayEncloseRows(row, delimiter_)) {
+    if (!accepts_multiline_cells_ &&
+        (HasSeveralRows(lines) || mapper_.MayEncloseRows(row, delimiter_))) {
       return sink(line_number, MakeError(MakeEnclosedRowsStatus(last_line_number)));
     }
     const Status text_status = lines_.ValidateLine(lines.text());
@@ -98,15 +100,19 @@ class CsvRecordParser final : public RecordParser {
     return absl::StrSplit(RemoveQuotes(line), delimiter_);
   }
 
-  LineBuffer TakeOpenLines() {
-    open_row_count_ = 0;
-    return std::exchange(open_lines_, {});
+  // Two stray quotes, as in `"fragile` and a later `12"`, are valid CSV.
+  bool HasSeveralRows(const LineBuffer& lines) const {
+    std::size_t row_count = 0;
+    for (std::size_t index = 0; index < lines.line_count() && row_count < 2; ++index) {
+      if (mapper_.HasValidTime(SplitWithoutQuotes(lines.GetLine(index)))) ++row_count;
+    }
+    return row_count == 2;
   }
 
   // A line that leaves a row open has an odd number of quotes, and so cannot be inside another open
   // row. No line is therefore parsed more than twice.
   Status RejectFirstOpenLine(const std::string& reason, const RecordSink& sink) {
-    const LineBuffer lines = TakeOpenLines();
+    const LineBuffer lines = std::exchange(open_lines_, {});
     parser_.DiscardRow();
     RP_RETURN_IF_ERROR(sink(lines.GetLineNumber(0),
                             MakeError(StatusCode::kInvalidArgument,
@@ -120,10 +126,10 @@ class CsvRecordParser final : public RecordParser {
   const LineReader& lines_;
   const bool accepts_multiline_cells_;
   const char delimiter_;
+  const bool is_header_padded_;
   CsvParser parser_;
   CsvRowMapper mapper_;
-  LineBuffer open_lines_;           // CsvParser bounds their size.
-  std::size_t open_row_count_ = 0;  // Of `open_lines_`, those with a valid time.
+  LineBuffer open_lines_;  // CsvParser bounds their size.
 };
 
 }  // namespace

@@ -116,6 +116,13 @@ bool CsvRowMapper::IsDataRow(const CsvRow& row) const {
                      [](const auto& name, const auto& cell) { return name == TrimCell(cell); });
 }
 
+bool CsvRowMapper::HasHeaderNames(const CsvRow& row) const {
+  return !has_single_header_ &&
+         std::equal(normalized_names_.begin(), normalized_names_.end(), row.begin(),
+                    row.begin() + CountCellsWithoutBlankTail(row),
+                    [](const auto& name, const auto& cell) { return name == NormalizeName(cell); });
+}
+
 Result<InputRecord> CsvRowMapper::MapRow(CsvRow row) {
   // A header has no valid time, so a row that has one needs no comparison with the names.
   Result<InputRecord> record;
@@ -205,8 +212,7 @@ Status CsvRowMapper::CheckIsNoHeader(const CsvRow& row) const {
       names.push_back(NormalizeName({part.data(), part.size()}));
     }
   }
-  names.resize(CountCellsWithoutBlankTail(names));
-  if (HasAllCells(row) && names == normalized_names_) {
+  if (HasHeaderNames(row)) {
     return {StatusCode::kInvalidArgument,
             "the row repeats the header in another spelling; remove it, or pass --single-header if "
             "it is data"};

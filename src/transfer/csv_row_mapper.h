@@ -25,6 +25,8 @@ class CsvRowMapper {
   Status CheckHeader() const;
   // Returns false for a blank row or a repeated header.
   bool IsDataRow(const CsvRow& row) const;
+  // Returns whether `row` repeats the header, in any spelling.
+  bool HasHeaderNames(const CsvRow& row) const;
   Result<InputRecord> MapRow(CsvRow row);
 
   // Returns whether `row` has every column, and a valid time in the time column.

@@ -61,6 +61,30 @@ TEST(ImportLayoutTest, DifferentHeaderStopsTheImport) {
   }
 }
 
+TEST(ImportLayoutTest, HeaderWithOtherPaddingStopsTheImport) {
+  for (const char* text : {"parcel,event\nP1,lost\nparcel , Event\nP2     , lost\n",
+                           "parcel , event\nP1     , lost\nparcel,event\nP2, lost\n"}) {
+    const Preview preview = PreviewText(text, kParcelOptions);
+    EXPECT_THAT(preview.error, StartsWith("line 3: only one of this header")) << text;
+    EXPECT_THAT(preview.records, ElementsAre(Key("P1")));
+  }
+}
+
+TEST(ImportLayoutTest, ClosedCellWithRowsIsAmbiguous) {
+  for (const char* cell :
+       {"\"History:\nOslo,2027-01-07T21:00Z,dock 3,sorted\nchecked\"",
+        "\"fragile\nR17,2027-01-08T06:00Z,P3,b\nR17,2027-01-08T06:00Z,P4,12\""}) {
+    const std::string text = kScanTable + "R17,2027-01-08T06:00Z,P2," + cell + "\n";
+    ImportOptions options = kScanOptions;
+    const Preview preview = PreviewText(text, options);
+    EXPECT_THAT(preview.error, StartsWith("line 3: a quoted cell encloses"));
+    EXPECT_THAT(preview.records, testing::SizeIs(1));
+    options.csv.accepts_multiline_cells = true;
+    EXPECT_THAT(PreviewText(text, options).records,
+                ElementsAre(Key(testing::EndsWith("/P1")), Key(testing::EndsWith("/P2"))));
+  }
+}
+
 TEST(ImportLayoutTest, ColumnNameCanBeData) {
   EXPECT_THAT(PreviewText(kParcelTable + "P2,depot,lost\nP3,Oslo,parcel\n", kParcelOptions).records,
               ElementsAre(Key("P1"), Key("P2"), Key("P3")));
