@@ -117,5 +117,7 @@ def test_replica_that_has_caught_up_after_a_rollback_is_eligible(
     cut_power(cluster)
     start_all_but(cluster, absent)
     cluster.run_command("node", "confirm-disks", check=False)
+    result = cluster.run_command("get", "key", check=False)
+    assert result.stdout == "new\n" or result.stderr.startswith("rpstore: unavailable")
     with known_bug("observer-repeats-repaired-rollback"):
-        assert cluster.run_command("get", "key", check=False).stdout == "new\n"
+        assert result.stdout == "new\n"

@@ -163,6 +163,7 @@ class LinkSlowdownTest : public testing::Test {
 TEST_F(LinkSlowdownTest, StreamSucceeds) {
   client_.machine().network_interface().SetBandwidth(1);
   const Status status = RunStream({}).status;
+  ASSERT_TRUE(status.ok() || status.code() == StatusCode::kUnavailable) << status.ToString();
   EXPECT_KNOWN_BUG("slow-link-streams-fail", status.ok()) << status.ToString();
 }
 

@@ -108,6 +108,7 @@ TEST(FailoverTest, WriteFailsOverInTimeBesideASlowFollower) {
   cluster.machine(cluster.FindReplicaNodes("key").at(0)).Crash();
   const Status status = client.Put("key", "new");
   ASSERT_EQ(cluster.AddClient({.timeout = seconds(60)}).Put("key", "later").ToString(), "ok");
+  ASSERT_TRUE(status.ok() || status.code() == StatusCode::kOutcomeUnknown) << status.ToString();
   EXPECT_KNOWN_BUG("slow-voter-blocks-reboot", status.ok());
 }
 

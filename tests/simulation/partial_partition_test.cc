@@ -131,6 +131,7 @@ TEST_F(UncallableLeaderTest, IsReplacedIfOnlyItsRequestsAreDropped) {
   });
   const Status status = cluster_.AddClient().Put("key", "new");
   cluster_.world().network().SetFrameFilter(nullptr);
+  ASSERT_TRUE(status.ok() || status.code() == StatusCode::kOutcomeUnknown) << status.ToString();
   EXPECT_KNOWN_BUG("blocked-port-keeps-leader", status.ok()) << status.ToString();
 }
 
