@@ -2,7 +2,9 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <array>
@@ -290,6 +292,11 @@ Result<absl::CivilDay> ConsumeSeparatedDate(Scanner& scanner, const TimeParsingO
     if (!field) return MakeSyntaxError();
     fields[index] = *field;
   }
+  if (scanner.text.starts_with(':')) {
+    return MakeError({StatusCode::kInvalidArgument,
+                      "has no year before its time of day; write the date as YYYY-MM-DD",
+                      kAmbiguousInputCause});
+  }
   Result<absl::CivilDay> date = ResolveDateFields(fields, options);
   Scanner rest = scanner;
   ConsumeTimeSeparator(rest);
@@ -346,8 +353,29 @@ Result<absl::Time> ResolveTimeOfDay(absl::CivilDay date, std::string_view text,
   return absl::FromCivil(date, absl::UTCTimeZone()) + *time_of_day - *offset;
 }
 
-Result<absl::Time> ParseCalendarTime(std::string_view text, const TimeParsingOptions& options) {
+// Turns "[fri] jan 8 06:00:00 [utc] 2027 [+0100]", as ctime, date and git print it, into
+// "[fri] jan 8 2027 06:00:00 [utc] [+0100]". Returns nothing for other text.
+std::optional<std::string> MoveYearBeforeTime(std::string_view text) {
   Scanner scanner{text};
+  if (scanner.ConsumeName(kWeekdayNames) != 0) scanner.ConsumeAnyOf(" ");
+  if (scanner.ConsumeName(kMonthNames) == 0 || !scanner.ConsumePrefix(" ") ||
+      scanner.ConsumeDigits().empty() || !scanner.ConsumePrefix(" ")) {
+    return std::nullopt;
+  }
+  const std::string_view date = text.substr(0, text.size() - scanner.text.size());
+  std::vector<std::string> words = absl::StrSplit(std::string(scanner.text), ' ');
+  const auto year = std::ranges::find_if(words, [](const std::string& word) {
+    return word.size() == 4 && std::ranges::all_of(word, absl::ascii_isdigit) &&
+           IsCalendarYear(ParseDigits(word));
+  });
+  if (year == words.end() || words.front().find(':') == std::string::npos) return std::nullopt;
+  std::rotate(words.begin(), year, year + 1);
+  return fmt::format("{}{}", date, absl::StrJoin(words, " "));
+}
+
+Result<absl::Time> ParseCalendarTime(std::string_view text, const TimeParsingOptions& options) {
+  const std::optional<std::string> reordered_text = MoveYearBeforeTime(text);
+  Scanner scanner{reordered_text ? *reordered_text : text};
   std::optional<absl::CivilDay> date = ConsumeRelativeDate(scanner, options);
   if (!date) {
     const Result<absl::CivilDay> parsed = ConsumeDate(scanner, options);
@@ -577,9 +605,19 @@ Result<Timestamp> ParseTimeOnDate(absl::CivilDay date, std::string_view text,
                                   const TimeParsingOptions& options) {
   const std::string normalized = NormalizeText(text);
   if (options.format == TimeFormat::kSpreadsheetDays) {
+    // Every decimal number is a fraction of a day, or "00.10" and "23.50" would follow two rules.
+    const std::size_t integer_size = normalized.find_first_of(".,");
     const Result<absl::Duration> time_of_day = ParseNumericDuration(normalized, options.format);
-    if (time_of_day && *time_of_day < absl::Hours(24)) {
+    if (time_of_day && *time_of_day < absl::Hours(24) &&
+        (integer_size == 1 || integer_size == std::string::npos))
       return ToTimestamp(ResolveLocalTime(date, *time_of_day, options), text);
+    if (time_of_day && integer_size != std::string::npos) {
+      // Skipping the line would store "0.10" of the same column as 02:24.
+      return ToTimestamp(
+          MakeError({StatusCode::kInvalidArgument,
+                     "is not a fraction of a day such as 0.25; write hours and minutes as 06:00",
+                     kAmbiguousInputCause}),
+          text);
     }
   }
   return ToTimestamp(ResolveTimeOfDay(date, normalized, options), text);

@@ -25,7 +25,8 @@ TEST(TimeParsingTest, SpellingsOfOneInstantAgree) {
         "2027-01-28 12:30:00-05", "2027-01-28T23:00:00+0530", "2027-01-28 19:30 GMT+2",
         "20270128T173000Z", "2027/1/28 18:30", " 28.01.2027  18.30 ", "28/1/2027, 18:30:00,000",
         "1/28/2027 6:30 PM", "1/28/2027 6:30\u202fp.m.", "28-Jan-27 18:30",
-        "Thu, 28 Jan 2027 17:30:00 GMT", "January 28th, 2027 at 6:30pm"}) {
+        "Thu, 28 Jan 2027 17:30:00 GMT", "January 28th, 2027 at 6:30pm", "Thu Jan 28 18:30:00 2027",
+        "Thu Jan 28 05:30:00 PM UTC 2027", "Thu Jan 28 19:30:00 2027 +0200"}) {
     EXPECT_EQ(ParseInBerlin(text), "2027-01-28T17:30:00+00:00") << text;
   }
 }
@@ -45,6 +46,20 @@ TEST(TimeParsingTest, AmbiguityNamesTheOptionThatResolvesIt) {
   EXPECT_THAT(ParseInBerlin("2027-03-28 02:30"), HasSubstr("skipped"));
   EXPECT_THAT(ParseInBerlin("2027-10-31 02:30"), HasSubstr("repeated"));
   EXPECT_THAT(ParseTimestamp("2027-01-08 06:00", {}).error().message(), HasSubstr("--time-zone"));
+}
+
+TEST(TimeParsingTest, HourIsNeverTakenForTheYear) {
+  for (const TimeFormat format : {TimeFormat::kAuto, TimeFormat::kMonthFirst})
+    EXPECT_THAT(ParseInBerlin("Jan 8 06:30:00", format), HasSubstr("no year before its time"));
+}
+
+TEST(TimeParsingTest, SpreadsheetTimeWithAPointIsAFractionOfADayOrRefused) {
+  for (const char* text : {"23.50", "00.10", "1.10", "00,45"}) {
+    const Result<Timestamp> time = ParseDateAndTime(
+        "46395", text, {.format = TimeFormat::kSpreadsheetDays, .zone = absl::UTCTimeZone()});
+    ASSERT_FALSE(time) << text;
+    EXPECT_THAT(time.error().message(), HasSubstr("fraction of a day"));
+  }
 }
 
 TEST(TimeParsingTest, FormatResolvesAmbiguity) {
