@@ -1,11 +1,31 @@
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <cmath>
+
 #include "admin/commands.h"
 #include "admin/seed_suggestion.h"
+#include "base/units.h"
 #include "cluster_report/cluster_collector.h"
 #include "settings/retention_check.h"
 #include "settings/setting_change.h"
 
 namespace rpstore::admin {
 namespace {
+
+// Returns a valid retention period with the leap days of its years, so that no record expires
+// before their anniversary. The stored text then has no years, which nodes of 0.7.0 count as 365
+// days.
+std::string AddLeapDays(const std::string& period) {
+  const std::size_t unit_offset = period.find('y');
+  double year_count = 0;
+  if (unit_offset == std::string::npos ||
+      !absl::SimpleAtod(period.substr(0, unit_offset), &year_count))
+    return period;
+  const std::chrono::days leap_days(static_cast<int>(std::ceil(year_count / 4)));
+  return FormatDuration(
+      std::min(ParseDuration(period).value() + leap_days, ParseDuration("100y").value()));
+}
 
 // Checks every value first, so that a command with one bad value changes nothing.
 Result<SettingValues> ReadSettings(const Invocation& invocation) {
@@ -14,6 +34,7 @@ Result<SettingValues> ReadSettings(const Invocation& invocation) {
     const Status status = ClusterSettings().SetValue(name, value);
     if (!status.ok()) return MakeError(status);
   }
+  if (values.contains("retention")) values["retention"] = AddLeapDays(values["retention"]);
   return values;
 }
 

@@ -32,6 +32,14 @@ def test_mistaken_retention_is_refused_and_a_backup_undoes_it(cluster: Cluster,
     assert scan_records(cluster) == records
 
 
+def test_years_of_retention_include_their_leap_days(start_cluster) -> None:
+    cluster = start_cluster(init_options=["--retention", "1y"])
+    assert cluster.run_command("config", "get", "retention").stdout == f"{366 * 24}h\n"
+    for period, day_count in ("5y", 1827), ("8y1d", 2923), ("100y", 36500):
+        cluster.run_command("config", "set", "retention", period)
+        assert cluster.run_command("config", "get", "retention").stdout == f"{day_count * 24}h\n"
+
+
 def test_restore_reports_the_records_that_it_skips(cluster: Cluster, tmp_path: Path) -> None:
     old_time, new_time = (f"{datetime.now(timezone.utc) - timedelta(days):%Y-%m-%dT%H:%M:%S.%fZ}"
                           for days in (2, 1))
