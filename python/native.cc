@@ -12,7 +12,6 @@
 #include "gil.h"
 #include "query_bindings.h"
 #include "rpstore/client.h"
-#include "runtime/tls/openssl_guard.h"
 
 namespace rpstore {
 namespace {
@@ -197,8 +196,6 @@ void BindKeyCodec(py::module_& module) {
 }  // namespace rpstore
 
 PYBIND11_MODULE(_native, module) {
-  // The module `ssl` may have used OpenSSL already, and daemon threads leave their clients open.
-  rpstore::StopOpenSslAtExit();
   rpstore::BindClient(module);
   rpstore::BindQueryTypes(module);
   rpstore::BindCallQueue(module);

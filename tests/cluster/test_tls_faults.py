@@ -26,6 +26,29 @@ int main(int, char** arguments) {
 }
 """
 
+# OpenSSL is in use before the library is loaded, and a later exit handler takes 300 ms.
+BUSY_CLIENTS_SOURCE = """
+#include <openssl/ssl.h>
+#include <rpstore/client.h>
+#include <unistd.h>
+#include <thread>
+
+[[gnu::section(".preinit_array"), gnu::used]] void (*const kUseOpenSsl)() = [] {
+  on_exit([](int, void*) { usleep(300'000); }, nullptr);
+  SSL_CTX_free(SSL_CTX_new(TLS_client_method()));
+};
+
+int main(int, char** arguments) {
+  for (int index = 0; index < 16; ++index) {
+    std::thread([arguments] {
+      while (const auto io_thread = rpstore::IoThread::Start({.tls_directory = arguments[2]}))
+        (void)rpstore::Client::Open({.seeds = {arguments[1]}}, *io_thread).value()->Get("k");
+    }).detach();
+  }
+  usleep(200'000);
+}
+"""
+
 
 @pytest.fixture
 def certificates(tmp_path):
@@ -125,13 +148,24 @@ def test_service_is_restarted_if_its_certificate_is_outside_its_validity(certifi
     assert str(result.returncode) not in final_statuses
 
 
-def test_global_client_stores_its_pending_insert_at_exit(cluster, certificates, install_root,
-                                                         tmp_path):
-    program = tmp_path / "global_client"
+def compile_client(install_root, source, program):
     [library] = install_root.glob("usr/**/librpstore.so")
     subprocess.run(["g++", "-std=c++20", f"-I{install_root}/usr/include", "-x", "c++", "-", "-x",
-                    "none", library, f"-Wl,-rpath,{library.parent}", "-o", program],
-                   input=GLOBAL_CLIENT_SOURCE, text=True, check=True)
+                    "none", library, "-lssl", f"-Wl,-rpath,{library.parent}", "-o", program],
+                   input=source, text=True, check=True)
+    return program
+
+
+def test_program_that_used_openssl_first_exits_cleanly(cluster, certificates, install_root,
+                                                       tmp_path):
+    program = compile_client(install_root, BUSY_CLIENTS_SOURCE, tmp_path / "busy_clients")
+    for _ in range(3):
+        subprocess.run([program, cluster.seeds, certificates["admin"]], check=True, timeout=60)
+
+
+def test_global_client_stores_its_pending_insert_at_exit(cluster, certificates, install_root,
+                                                         tmp_path):
+    program = compile_client(install_root, GLOBAL_CLIENT_SOURCE, tmp_path / "global_client")
     results = [subprocess.run([program, node.address, certificates["admin"], f"key{node.index}"],
                               capture_output=True, text=True, timeout=60)
                for node in cluster.nodes]

@@ -13,10 +13,9 @@ class OpenSslGuard {
 };
 
 // If the application has used OpenSSL before loading this library, OpenSSL frees its mutexes at
-// exit, while other threads may still call it. This registers an exit handler that runs earlier: it
-// waits for the existing guards, and afterwards IsOpenSslStopped returns true.
-void StopOpenSslAtExit();
-// Requires a guard. If it returns true, the caller must fail without calling OpenSSL.
+// exit, while other threads may still call it. An earlier exit handler then waits for the existing
+// guards, and makes this return true: the caller must fail without calling OpenSSL. Requires a
+// guard.
 bool IsOpenSslStopped();
 inline constexpr char kProcessIsExiting[] = "TLS is unavailable, because the process is exiting";
 
