@@ -20,12 +20,14 @@
 #include "client/held_results.h"
 #include "client/rpc/cluster_binding.h"
 #include "runtime/event_loop.h"
+#include "runtime/worker_pool.h"
 
 namespace rpstore {
 namespace {
 
 constexpr std::chrono::microseconds kMaxBusyPollInterval{10'000};
 constexpr std::size_t kMinReadBudgetBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxConsumerThreads = 256;
 
 class EventLoopThread final : public IoThread {
  public:
@@ -42,6 +44,7 @@ class EventLoopThread final : public IoThread {
 
   EventLoop& loop() { return *loop_; }
   client::CallQueue& write_calls() { return write_calls_; }
+  WorkerPool& consumers() { return consumers_; }
   bool IsCurrentThread() const { return thread_.get_id() == std::this_thread::get_id(); }
 
  private:
@@ -59,6 +62,7 @@ class EventLoopThread final : public IoThread {
   const pid_t process_id_ = getpid();
   std::unique_ptr<EventLoop> loop_;
   client::CallQueue write_calls_{*loop_, [this] { loop_->RunDeferredTasks(); }};
+  WorkerPool consumers_{*loop_, "rpstore-consume", kMaxConsumerThreads, /*nice_increment=*/0};
   std::thread thread_;
 };
 
@@ -99,6 +103,8 @@ class Client::Implementation final : private client::CallQueue::Receiver {
   }
 
   EventLoop& loop() { return io_thread_->loop(); }
+
+  WorkerPool& consumers() { return io_thread_->consumers(); }
 
   bool IsInForkedChild() const { return io_thread_->IsInForkedChild(); }
 
@@ -141,9 +147,7 @@ class Client::Implementation final : private client::CallQueue::Receiver {
   }
 
   std::shared_ptr<const void> ReserveReadBudget(std::size_t size_bytes) {
-    const bool is_inside_callback = io_thread_->IsCurrentThread();
-    RP_CHECK(is_inside_callback);
-    return held_results_->AddBytes(size_bytes);
+    return held_results_->AddBytes(size_bytes, io_thread_->IsCurrentThread());
   }
 
   // Calls `start(done)` and blocks until `done` has received a value.
@@ -448,6 +452,10 @@ void ClientProbes::PingContacts(Client& client, ContactPings pings) {
 }
 
 Runtime& ClientWorkers::GetRuntime(Client& client) { return client.implementation_->loop(); }
+
+WorkerPool& ClientWorkers::GetConsumerPool(Client& client) {
+  return client.implementation_->consumers();
+}
 
 ScanEnd ClientWorkers::CountValues(Client& client, CountingScan scan,
                                    const std::function<bool(ScanResult)>& consume) {

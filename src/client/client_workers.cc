@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "client/client_core.h"
+#include "runtime/worker_pool.h"
 
 namespace rpstore {
 namespace {
@@ -43,18 +44,22 @@ class SharedJobs {
 
 void ClientWorkers::ScanStreamAsync(Client& client, ScanOptions options,
                                     StreamCallbacks callbacks) {
-  StartOperation(client, [&runtime = GetRuntime(client), options = std::move(options),
+  StartOperation(client, [&runtime = GetRuntime(client), &consumers = GetConsumerPool(client),
+                          options = std::move(options),
                           stream = std::make_shared<StreamCallbacks>(std::move(callbacks))](
                              ClientCore& core, Task end_operation) mutable {
     core.CountValues(
         {std::move(options), stream->counter},
-        [&runtime, stream](ScanResult batch, Callback<bool> resume) {
-          RunOnWorker(
-              runtime, WorkClass::kForeground,
-              [stream, batch = std::move(batch)]() mutable {
-                return stream->consume(std::move(batch));
-              },
-              std::move(resume));
+        [&runtime, &consumers, stream](ScanResult batch, Callback<bool> resume) {
+          const auto should_continue = std::make_shared<bool>();
+          Task work = [stream, should_continue, batch = std::move(batch)]() mutable {
+            *should_continue = stream->consume(std::move(batch));
+          };
+          Task done = [should_continue, resume = std::move(resume)]() mutable {
+            resume(*should_continue);
+          };
+          if (stream->may_block) return consumers.Submit(std::move(work), std::move(done));
+          runtime.RunBlocking(WorkClass::kForeground, std::move(work), std::move(done));
         },
         [&runtime, stream, end_operation = std::move(end_operation)](ScanEnd end) mutable {
           runtime.RunBlocking(

@@ -9,6 +9,8 @@
 
 namespace rpstore {
 
+class WorkerPool;
+
 // Lends the decode threads of a client to the code that processes its records. Not a public
 // interface. Thread-safe.
 class ClientWorkers {
@@ -19,6 +21,8 @@ class ClientWorkers {
     std::function<void(ScanEnd)> finish;
     std::function<void()> done;                    // Runs last, on the I/O thread. Optional.
     std::shared_ptr<query::ValueCounter> counter;  // Optional, as in CountingScan.
+    // If set, `consume` runs on other threads, so that no read waits for it.
+    bool may_block = false;
   };
 
   static ScanEnd CountValues(Client& client, CountingScan scan,
@@ -31,6 +35,7 @@ class ClientWorkers {
 
  private:
   static Runtime& GetRuntime(Client& client);
+  static WorkerPool& GetConsumerPool(Client& client);
   // Calls `start(core, end_operation)` on the I/O thread. ~Client waits for `end_operation`, which
   // must run there too.
   static void StartOperation(Client& client, Callback<ClientCore&, Task> start);

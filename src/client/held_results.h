@@ -9,7 +9,7 @@
 namespace rpstore::client {
 
 // Counts the bytes of results that have left the event loop but that their consumer has not taken
-// yet. Create it with std::make_shared. Its methods run on the loop.
+// yet. Create it with std::make_shared. Close runs on the loop.
 class HeldResults : public std::enable_shared_from_this<HeldResults> {
  public:
   // `on_change` runs on the loop, with the new total.
@@ -17,12 +17,13 @@ class HeldResults : public std::enable_shared_from_this<HeldResults> {
       : runtime_(runtime), on_change_(std::move(on_change)) {}
 
   // Counts `size_bytes` until the result is destroyed, which any thread may do, even after Close.
-  std::shared_ptr<const void> AddBytes(std::size_t size_bytes);
+  std::shared_ptr<const void> AddBytes(std::size_t size_bytes, bool is_on_loop);
   // Ends all use of the runtime and of `on_change`.
   void Close();
 
  private:
   void RemoveBytes(std::size_t size_bytes);
+  void PostReport();  // Requires `mutex_`.
   void ReportTotal();
 
   Runtime& runtime_;

@@ -129,7 +129,8 @@ void Client::QueryStreamAsync(QueryOptions options, std::function<bool(QueryResu
        .done =
            [result, done = std::move(done)] {
              if (done) done(std::move(*result));
-           }});
+           },
+       .may_block = true});
 }
 
 }  // namespace rpstore

@@ -164,6 +164,32 @@ TEST_F(ThreadedClientTest, DestructorWaitsForQueriesWithOneDecodeThread) {
   EXPECT_EQ(results[1].value().batches.at(0).columns.at(1).GetInt64(0), 26);
 }
 
+TEST_F(ThreadedClientTest, QueryConsumerMayReserveBudgetAndBlockWithoutDelayingOtherReads) {
+  const std::unique_ptr<Client> client = OpenClient(IoThread::Start({.decode_threads = 1}).value());
+  std::promise<void> has_started;
+  std::promise<void> may_return;
+  std::promise<void> has_ended;
+  client->QueryStreamAsync(
+      {},
+      [&](const QueryResult&) {
+        const std::shared_ptr<const void> reservation = client->ReserveReadBudget(1);
+        has_started.set_value();
+        may_return.get_future().wait();
+        return false;
+      },
+      [&](const ScanEnd&) { has_ended.set_value(); });
+  has_started.get_future().wait();
+  const auto is_answered = std::make_shared<std::promise<bool>>();
+  client->QueryAsync({}, [is_answered](const Result<QueryResult>& result) {
+    is_answered->set_value(result.has_value());
+  });
+  std::future<bool> answer = is_answered->get_future();
+  EXPECT_EQ(answer.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  may_return.set_value();
+  EXPECT_TRUE(answer.get());
+  has_ended.get_future().wait();
+}
+
 TEST_F(ThreadedClientTest, ThreadsShareAClient) {
   const std::unique_ptr<Client> client = OpenClient();
   {
