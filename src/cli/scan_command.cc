@@ -6,13 +6,12 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "cli/absent_columns.h"
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/range_flags.h"
 #include "cli/scan_printer.h"
 #include "client/client_workers.h"
-#include "query/column_splitter.h"
-#include "transfer/record_output.h"
 #include "transfer/scan_query.h"
 #include "transfer/time_parsing.h"
 
@@ -82,36 +81,6 @@ void PrintStats(ScanStats stats, Clock::duration output_duration) {
   PrintDiagnostic(json.dump());
 }
 
-// Returns the columns of the first records of a scan, whose projection has hidden them.
-std::string ListSampleColumns(Client& client, ScanOptions options) {
-  constexpr std::uint64_t kSampleRecords = 100;
-  options.members.reset();
-  options.limit = std::min(options.limit.value_or(kSampleRecords), kSampleRecords);
-  const ScanResult sample = client.Scan(std::move(options)).value_or(ScanResult());
-  query::ColumnSplitter splitter({}, /*selects_all=*/true, absl::UTCTimeZone());
-  splitter.SplitRecords(sample.records, 0);
-  query::RequiredColumns columns = splitter.TakeRequiredColumns();
-  columns.has_other_value = true;
-  std::vector<std::string> names = columns.ListNames();
-  if (!columns.has_other_key) names.insert(names.end() - 1, "key");
-  std::string text;
-  AppendPrintable(fmt::to_string(fmt::join(names, ", ")), text);
-  return text;
-}
-
-// The name of an absent column is probably misspelled, unless conditions chose the records.
-Status CheckAbsentColumns(Client& client, const ScanOptions& options, const ScanPrinter& printer) {
-  for (const std::string& name : printer.ListAbsentColumns()) {
-    if (options.where.empty()) {
-      return MakeStatus(StatusCode::kInvalidArgument,
-                        "no record has the column \"{}\"; the first records have {}", name,
-                        ListSampleColumns(client, options));
-    }
-    PrintDiagnostic(fmt::format("No matching record has the column \"{}\"", name));
-  }
-  return Status::Ok();
-}
-
 Status RunScan(Client& client, const ScanArguments& arguments) {
   ScanQuery query = arguments.query;
   RP_RETURN_IF_ERROR(arguments.base64_bounds.Decode(query.from, query.to));
@@ -142,7 +111,8 @@ Status RunScan(Client& client, const ScanArguments& arguments) {
         FormatResumeOptions(*end.resume));
   }
   RP_RETURN_IF_ERROR(end.status);
-  RP_RETURN_IF_ERROR(CheckAbsentColumns(client, resolved->options, *printer));
+  RP_RETURN_IF_ERROR(CheckAbsentColumns(client, resolved->options, printer->ListAbsentColumns()));
+  if (end.stats.records == 0) ReportAbsentConditionColumns(client, resolved->options);
   RP_RETURN_IF_ERROR(query.counts_only ? WriteStandardOutput(fmt::format("{}\n", end.stats.records))
                                        : printer->Finish());
   if (arguments.stats) PrintStats(end.stats, output_duration);

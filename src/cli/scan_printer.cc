@@ -212,7 +212,7 @@ class ColumnPrinter final : public ScanPrinter {
     return is_large ? PrintWithheldRows(/*has_more_records=*/true) : Status::Ok();
   }
 
-  std::vector<std::string> ListAbsentColumns() const override {
+  std::vector<std::string> ListAbsentColumns() override {
     std::vector<std::string> names;
     for (std::size_t column = 0; input_bytes_ > 0 && column < is_filled_.size(); ++column) {
       if (!is_filled_[column]) names.push_back(encoder_.names()[column]);
@@ -228,12 +228,7 @@ class ColumnPrinter final : public ScanPrinter {
 
   Rows FormatRows(const std::vector<std::string>& names, const query::CellTable& table) {
     for (std::size_t column = 0; column < is_filled_.size(); ++column) {
-      if (is_filled_[column]) continue;
-      if (std::ranges::any_of(table.GetColumn(column), [](const query::Cell& cell) {
-            return cell.type() != query::CellType::kMissing;
-          })) {
-        is_filled_[column] = true;
-      }
+      if (!is_filled_[column] && table.HasCell(column)) is_filled_[column] = true;
     }
     Rows rows = formatter_.FormatRows(names, table);
     output_bytes_ += rows.text.size();
@@ -259,8 +254,12 @@ class GroupPrinter final : public ScanPrinter {
 
   Status AddBatch(ScanResult batch) override { return counter_.AddBatch(batch); }
 
+  std::vector<std::string> ListAbsentColumns() override {
+    return FinishCounting() ? counter_.ListAbsentColumns() : std::vector<std::string>();
+  }
+
   Status Finish() override {
-    const Result<std::vector<query::CellTable>> tables = counter_.Finish();
+    const Tables& tables = FinishCounting();
     if (!tables) return tables.error();
     std::vector<TableFormatter::Rows> parts;
     for (const query::CellTable& table : *tables)
@@ -274,8 +273,13 @@ class GroupPrinter final : public ScanPrinter {
   }
 
  private:
+  using Tables = Result<std::vector<query::CellTable>>;
+
+  const Tables& FinishCounting() { return tables_ ? *tables_ : tables_.emplace(counter_.Finish()); }
+
   TableFormatter formatter_;
   query::GroupCounter counter_;
+  std::optional<Tables> tables_;
 };
 
 }  // namespace

@@ -23,8 +23,9 @@ class ScanPrinter {
   virtual ~ScanPrinter() = default;
 
   virtual Status AddBatch(ScanResult batch) = 0;
-  // Returns the selected columns that no record so far has, or none without records.
-  virtual std::vector<std::string> ListAbsentColumns() const { return {}; }
+  // Returns the selected columns that no record has, or none without records. Call it after the
+  // last batch.
+  virtual std::vector<std::string> ListAbsentColumns() { return {}; }
   // Ends the output of a complete result.
   virtual Status Finish() = 0;
   virtual bool HasPrinted() const = 0;

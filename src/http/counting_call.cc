@@ -34,7 +34,10 @@ class CountingCall {
     timer_.async_wait([source = stop_source_](const boost::system::error_code& error) mutable {
       if (!error) source.request_stop();
     });
-    if (parameters.query.table) groups_.emplace(*parameters.query.table, RunJobsInOrder);
+    if (parameters.query.table) {
+      groups_.emplace(*parameters.query.table, RunJobsInOrder,
+                      std::bind_front(&CountingCall::ReserveGroupMemory, this));
+    }
     builder_.emplace(std::move(parameters), *memory_);
     has_value_counter_ =
         groups_ && groups_->value_counter() && !is_value_counter_in_use.exchange(true);
@@ -71,16 +74,17 @@ class CountingCall {
   }
 
   Status CountBatch(ScanResult batch) {
-    if (!groups_) return builder_->AddBatch(std::move(batch));
-    RP_RETURN_IF_ERROR(groups_->AddBatch(batch));
-    group_bytes_ = groups_->EstimateMemoryBytes();
+    return groups_ ? groups_->AddBatch(batch) : builder_->AddBatch(std::move(batch));
+  }
+
+  Status ReserveGroupMemory(std::size_t total_bytes) {
+    group_bytes_ = total_bytes;
     return memory_->TryGrowTo(group_bytes_) ? Status::Ok() : Status(StatusCode::kOverloaded, "");
   }
 
   Result<HttpResponse> FormatResult() {
     if (status_.ok() && groups_) {
       const Result<std::vector<query::CellTable>> tables = groups_->Finish();
-      group_bytes_ = groups_->EstimateMemoryBytes();
       status_ =
           tables ? builder_->AddGroups(groups_->names(), *tables, group_bytes_) : tables.error();
     }

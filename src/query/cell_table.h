@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <deque>
@@ -72,6 +73,11 @@ class CellTable {
 
   std::span<const Cell> GetColumn(std::size_t column) const {
     return {cells_ + column * row_count(), row_count()};
+  }
+  // Returns whether some cell of the column is not missing.
+  bool HasCell(std::size_t column) const {
+    return std::ranges::any_of(GetColumn(column),
+                               [](const Cell& cell) { return cell.type() != CellType::kMissing; });
   }
   const Cell& GetCell(std::size_t column, std::size_t row) const { return GetColumn(column)[row]; }
   Cell& GetCell(std::size_t column, std::size_t row) { return cells_[column * row_count() + row]; }

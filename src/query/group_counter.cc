@@ -21,6 +21,8 @@ namespace {
 
 constexpr std::size_t kChunkRows = 2000;
 constexpr std::size_t kChunkBytes = std::size_t{256} << 10;
+// More cells than this are merged as they are counted, which enforces the limits.
+constexpr std::size_t kMaxStoredCells = std::size_t{4} << 20;
 
 // An encoded cell is this header, with its size above its type, and then its text or its time.
 using CellHeader = std::uint32_t;
@@ -201,8 +203,11 @@ inline void GroupCounter::Counts::AddGroup(absl::string_view encoded_cells, std:
   if (is_new) cell_bytes += encoded_cells.size();
 }
 
-GroupCounter::GroupCounter(const TableQuery& query, ParallelFor parallel_for)
-    : splitter_(query, std::move(parallel_for), kChunkRows), names_(query.columns()) {
+GroupCounter::GroupCounter(const TableQuery& query, ParallelFor parallel_for,
+                           MemoryCheck check_memory)
+    : splitter_(query, std::move(parallel_for), kChunkRows),
+      check_memory_(std::move(check_memory)),
+      names_(query.columns()) {
   if (query.interval()) {
     interval_column_ = absl::c_find(names_, "time") - names_.begin();
     for (Counts& counts : counts_) counts.intervals.emplace(*query.interval(), query.zone());
@@ -232,42 +237,77 @@ inline std::size_t GroupCounter::EncodeRow(const CellTable& table, std::size_t r
   return offset;
 }
 
-Status GroupCounter::AddBatch(const ScanResult& batch) {
-  splitter_.SplitChunks(
-      splitter_.CutChunks(batch.records),
-      [&](std::size_t /*chunk_index*/, std::size_t worker_index, const CellTable& table) {
-        Counts& counts = counts_[worker_index];
-        std::string buffer;
-        for (std::size_t row = 0; row < table.row_count(); ++row) {
-          const std::size_t size_bytes = EncodeRow(table, row, counts, buffer, 0);
-          counts.AddGroup({buffer.data(), size_bytes}, 1);
-        }
-      });
-  for (const Counts& counts : counts_)
-    RP_RETURN_IF_ERROR(CheckLimits(counts.by_encoded_cells.size(), counts.cell_bytes));
+Status GroupCounter::SplitChunks(std::span<const RecordChunk> chunks,
+                                 std::span<const std::uint64_t> weights,
+                                 const RowConsumer& consume) {
+  const std::size_t step = check_memory_ ? 2 : 16 * kMaxParallelWorkers;
+  for (std::size_t first = 0; first < chunks.size(); first += step) {
+    const auto part = chunks.subspan(first, std::min(step, chunks.size() - first));
+    splitter_.SplitChunks(part, [&](std::size_t index, std::size_t worker_index,
+                                    const CellTable& table) {
+      Counts& counts = counts_[worker_index];
+      counts.is_filled.resize(table.column_count());
+      for (std::size_t column = 0; column < table.column_count(); ++column)
+        counts.is_filled[column] = counts.is_filled[column] || table.HasCell(column);
+      const std::size_t first_row = part[index].first_row - chunks.front().first_row;
+      consume(first + index, counts, table, weights.empty() ? weights : weights.subspan(first_row));
+    });
+    RP_RETURN_IF_ERROR(CheckSize());
+  }
   return Status::Ok();
 }
 
-void GroupCounter::AddCountedRecords(std::span<const Record> records,
-                                     std::span<const std::uint64_t> weights) {
+Status GroupCounter::CheckSize() const {
+  constexpr std::size_t kGroupOverheadBytes = 200;
+  std::size_t row_count = counted_row_count_;
+  std::size_t cell_bytes = 0;
+  for (const Counts& counts : counts_) {
+    RP_RETURN_IF_ERROR(CheckLimits(counts.by_encoded_cells.size(), counts.cell_bytes));
+    row_count += counts.by_encoded_cells.size();
+    cell_bytes += counts.cell_bytes;
+  }
+  if (!check_memory_) return Status::Ok();
+  for (const std::string& chunk : counted_chunks_) cell_bytes += chunk.capacity();
+  return check_memory_(cell_bytes +
+                       row_count * (kGroupOverheadBytes + names_.size() * sizeof(Cell)));
+}
+
+Status GroupCounter::CountRecords(std::span<const Record> records,
+                                  std::span<const std::uint64_t> weights) {
+  return SplitChunks(
+      splitter_.CutChunks(records), weights,
+      [this](std::size_t /*chunk_index*/, Counts& counts, const CellTable& table,
+             std::span<const std::uint64_t> row_weights) {
+        std::string buffer;
+        for (std::size_t row = 0; row < table.row_count(); ++row) {
+          const std::size_t size_bytes = EncodeRow(table, row, counts, buffer, 0);
+          counts.AddGroup({buffer.data(), size_bytes}, row_weights.empty() ? 1 : row_weights[row]);
+        }
+      });
+}
+
+Status GroupCounter::AddCountedRecords(std::span<const Record> records,
+                                       std::span<const std::uint64_t> weights) {
   RP_CHECK(weights.size() == records.size());
+  if (records.size() * names_.size() > kMaxStoredCells) return CountRecords(records, weights);
   const std::vector<RecordChunk> chunks = splitter_.CutChunks(records);
   const std::size_t first_chunk_index = counted_chunks_.size();
   counted_chunks_.resize(first_chunk_index + chunks.size());
-  splitter_.SplitChunks(chunks, [&](std::size_t chunk_index, std::size_t worker_index,
-                                    const CellTable& table) {
-    const auto chunk_weights = weights.subspan(chunks[chunk_index].records.data() - records.data());
-    std::string buffer;
-    std::size_t offset = 0;
-    for (std::size_t row = 0; row < table.row_count(); ++row) {
-      const std::uint64_t weight = chunk_weights[row];
-      const std::size_t end =
-          EncodeRow(table, row, counts_[worker_index], buffer, offset + sizeof(weight));
-      std::memcpy(&buffer[std::exchange(offset, end)], &weight, sizeof(weight));
-    }
-    buffer.resize(offset);
-    counted_chunks_[first_chunk_index + chunk_index] = std::move(buffer);
-  });
+  counted_row_count_ += records.size();
+  return SplitChunks(chunks, weights,
+                     [&](std::size_t chunk_index, Counts& counts, const CellTable& table,
+                         std::span<const std::uint64_t> row_weights) {
+                       std::string buffer;
+                       std::size_t offset = 0;
+                       for (std::size_t row = 0; row < table.row_count(); ++row) {
+                         const std::uint64_t weight = row_weights[row];
+                         const std::size_t end =
+                             EncodeRow(table, row, counts, buffer, offset + sizeof(weight));
+                         std::memcpy(&buffer[std::exchange(offset, end)], &weight, sizeof(weight));
+                       }
+                       buffer.resize(offset);
+                       counted_chunks_[first_chunk_index + chunk_index] = std::move(buffer);
+                     });
 }
 
 Result<std::vector<CellTable>> GroupCounter::Finish() {
@@ -275,12 +315,13 @@ Result<std::vector<CellTable>> GroupCounter::Finish() {
   if (value_counter_ != nullptr) {
     const Result<ValueCounter::Totals> totals = value_counter_->TakeTotals();
     if (!totals) return MakeError(totals.error());
-    AddCountedRecords(totals->records, totals->counts);
+    if (Status status = AddCountedRecords(totals->records, totals->counts); !status.ok())
+      return MakeError(std::move(status));
     groups.reserve(totals->records.size());
   }
   Counts& total = counts_.front();
   for (Counts& counts : std::span(counts_).subspan(1)) {
-    for (const auto& [cells, count] : std::exchange(counts, {}).by_encoded_cells)
+    for (const auto& [cells, count] : std::exchange(counts.by_encoded_cells, {}))
       total.AddGroup(cells, count);
   }
   if (Status status = CheckLimits(total.by_encoded_cells.size(), total.cell_bytes); !status.ok())
@@ -304,14 +345,17 @@ Result<std::vector<CellTable>> GroupCounter::Finish() {
   return tables;
 }
 
-std::size_t GroupCounter::EstimateMemoryBytes() const {
-  constexpr std::size_t kGroupOverheadBytes = 200;
-  std::size_t size_bytes = 0;
-  for (const Counts& counts : counts_) {
-    size_bytes += counts.cell_bytes + counts.by_encoded_cells.size() *
-                                          (kGroupOverheadBytes + names_.size() * sizeof(Cell));
+std::vector<std::string> GroupCounter::ListAbsentColumns() const {
+  std::vector<std::string> absent_names;
+  const auto has_counted = [](const Counts& counts) { return !counts.is_filled.empty(); };
+  if (absl::c_none_of(counts_, has_counted)) return absent_names;
+  for (std::size_t column = 0; column + 1 < names_.size(); ++column) {
+    const auto has_cell = [&](const Counts& counts) {
+      return has_counted(counts) && counts.is_filled[column];
+    };
+    if (absl::c_none_of(counts_, has_cell)) absent_names.push_back(names_[column]);
   }
-  return size_bytes;
+  return absent_names;
 }
 
 }  // namespace rpstore::query

@@ -206,7 +206,9 @@ class ValueCounter::Tally {
     std::vector<std::uint64_t>& counts = number_counts_[pattern_];
     if (counts.empty()) size_bytes_ += kBytesPerText + field.prefix.size() + suffix.size();
     if (counts.size() <= field.values.max) {
-      size_bytes_ += (field.values.max + 1 - counts.size()) * sizeof(std::uint64_t);
+      // AppendTotals spells out each value.
+      size_bytes_ += (field.values.max + 1 - counts.size()) *
+                     std::max(sizeof(std::uint64_t), (field.prefix.size() + suffix.size()) / 4);
       counts.resize(field.values.max + 1);
     }
     const std::span<const std::uint64_t> numbers = reader_.view().UnpackIntegers(field.values);

@@ -16,6 +16,7 @@ import pytest
 from arrow_reader import read_arrow_stream
 from record_files import import_records
 from test_http import send_request
+from test_resource_limits import measure_peak_resident_bytes
 
 START = datetime(2027, 1, 8, 6, tzinfo=timezone.utc)
 WHERE = ["event=damaged,lost", "grams>=1000"]
@@ -87,6 +88,8 @@ def test_command_line_filters_selects_and_groups(parcels):
 
 @pytest.mark.parametrize("options, message", [
     (["--columns", "id,Depot"], 'no record has the column "Depot"; the first records have route'),
+    (["--group-by", "event,Depot"], 'no record has the column "Depot"'),
+    (["--group-by", "route,Depot"], 'no record has the column "Depot"'),
     (["--columns", "id,,time"], "is empty"),
     (["--columns", "all", "--group-by", "depot"], "cannot be combined"),
     (["--count", "--interval", "1h"], "cannot be combined"),
@@ -105,6 +108,16 @@ def test_column_that_the_matches_lack_is_only_reported(parcels):
     result = run_scan(parcels, "--columns", "id,held", "--format", "csv", where=["id=P1"])
     assert result.stdout == "id,held\nP1,\n"
     assert 'No matching record has the column "held"' in result.stderr
+
+
+def test_condition_on_an_absent_column_is_reported(parcels):
+    result = run_scan(parcels, "--count", where=["event=lost", "Depot=Oslo"])
+    assert result.stdout == "0\n" and result.stderr.count("\n") == 1
+    assert 'lack the column "Depot"; they have route, time, id, event' in result.stderr
+    assert run_scan(parcels, "--count", where=["depot=Bergen"]).stderr == ""
+    parcels.run_command("put", "text-time", '{"time": "08/01/2027"}')
+    assert "no time in ISO 8601" in parcels.run_command(
+        "scan", "--prefix", "text-time", "--where", "time>2027-01-01").stderr
 
 
 def test_key_part_that_no_record_has_is_an_error(shared_cluster):
@@ -170,6 +183,17 @@ def test_http_refuses_groups_that_exceed_its_timeout_or_memory(start_cluster):
     with ThreadPoolExecutor(6) as executor:
         for status, body in executor.map(request_groups, ["1"] * 6):
             assert (status, body["count"]) == (200, 100_000)
+
+
+def test_http_refuses_wide_groups_within_its_memory_limit(start_cluster):
+    cluster = start_cluster(http=True, server_options=["--memory-limit", "256MiB"])
+    import_records(cluster, [{"key": f"{index:06}", "value": f'{{"m0":{index}}}'}
+                             for index in range(50_000)])
+    node = cluster.nodes[0]
+    status, body = send_request(node, "GET", "/v1/records",
+                                {"group_by": ",".join(f"m{index}" for index in range(1000))})
+    assert status == 400 and "the memory that this node has" in body["message"]
+    assert measure_peak_resident_bytes(node) < 256 << 20
 
 
 def test_http_pages_keep_their_conditions(parcels):

@@ -277,7 +277,7 @@ TEST(GroupCounterTest, RecordCountsAsOftenAsItsWeight) {
   records.back().value = R"({"x":2})";
   weights.back() = 7;
   GroupCounter counter(TableQuery::Create({}, {"x"}, {}, {}).value(), RunJobsOnThreads);
-  counter.AddCountedRecords(records, weights);
+  ASSERT_TRUE(counter.AddCountedRecords(records, weights).ok());
   EXPECT_THAT(FormatRows(ConvertGroupsToTypedColumns(counter.names(), counter.Finish().value())),
               ElementsAre("1 9998", "2 7"));
 }
@@ -289,8 +289,32 @@ TEST(GroupCounterTest, TooManyCountedRecordsAreRefused) {
     for (std::size_t index = 0; index < group_count; ++index)
       records.push_back({keys[index] = std::to_string(index), ""});
     GroupCounter counter(TableQuery::Create({}, {"key"}, {}, {}).value(), RunJobsInOrder);
-    counter.AddCountedRecords(records, std::vector<std::uint64_t>(records.size(), 1));
+    ASSERT_TRUE(
+        counter.AddCountedRecords(records, std::vector<std::uint64_t>(records.size(), 1)).ok());
     EXPECT_EQ(counter.Finish().has_value(), group_count == kMaxGroups);
+  }
+}
+
+TEST(GroupCounterTest, WideRowsAreReservedAsTheyAreCounted) {
+  constexpr std::size_t kMaxBytes = std::size_t{8} << 20;
+  Names columns = {"key"};
+  while (columns.size() < 1000) columns.push_back("m" + std::to_string(columns.size()));
+  Names keys(5000);
+  std::vector<Record> records;
+  for (std::string& key : keys) records.push_back({key = std::to_string(records.size()), ""});
+  for (const bool has_weights : {false, true}) {
+    std::size_t peak_bytes = 0;
+    GroupCounter counter(TableQuery::Create({}, columns, {}, {}).value(), RunJobsInOrder,
+                         [&](std::size_t total_bytes) {
+                           peak_bytes = total_bytes;
+                           return total_bytes < kMaxBytes ? Status::Ok()
+                                                          : Status(StatusCode::kOverloaded, "");
+                         });
+    const Status status =
+        has_weights ? counter.AddCountedRecords(records, std::vector<std::uint64_t>(keys.size(), 1))
+                    : counter.AddBatch({records});
+    EXPECT_EQ(status.code(), StatusCode::kOverloaded);
+    EXPECT_LT(peak_bytes, 2 * kMaxBytes);
   }
 }
 
