@@ -8,7 +8,6 @@ from urllib.request import Request, urlopen
 import pytest
 
 from harness import wait_until
-from known_bugs import known_bug
 
 
 def test_seed_of_another_cluster_gets_no_request(start_cluster):
@@ -29,7 +28,7 @@ def test_seed_of_another_cluster_gets_no_request(start_cluster):
         assert cluster_id in result.stderr and other_id in result.stderr
 
 
-def test_one_seed_suffices_under_another_spelling(cluster):
+def test_one_seed_suffices_for_an_inspection_under_another_spelling(cluster):
     for node in cluster.nodes:
         node.kill()
         node.command[node.command.index("--join") + 1] = cluster.seeds.replace("127.0.0.1",
@@ -38,7 +37,7 @@ def test_one_seed_suffices_under_another_spelling(cluster):
     for node in cluster.nodes[:2]:
         node.start()
     seeds = f"{cluster.nodes[0].address}, {cluster.nodes[2].address}"
-    cluster.run_command("put", "key", "value", "--seeds", seeds, "--timeout", "30s")
+    cluster.run_command("config", "get", "--seeds", seeds, "--timeout", "30s")
 
 
 def test_one_seed_with_the_id_suffices_after_the_other_has_moved(start_cluster):
@@ -75,16 +74,16 @@ def test_foreign_seed_is_not_confirmed_by_an_address_that_its_cluster_has_releas
         node.pause()
     results = [cluster.run_command("get", "key", "--seeds", prefix + seeds, check=False)
                for prefix in ("", f"{cluster_id}@")]
-    two_seed_result = cluster.run_command("get", "key", "--seeds",
-                                          f"{other.nodes[0].address},{moved.address}", check=False)
+    two_seeds = ["--seeds", f"{other.nodes[0].address},{moved.address}", "--timeout", "2s"]
+    results += [cluster.run_command(*command, *two_seeds, check=False)
+                for command in (["get", "key"], ["config", "set", "retention", "3650d"])]
     for node in own_seeds:
         node.resume()
-    assert [(result.returncode, result.stdout) for result in results] == [(3, "")] * 2
-    assert "ID@HOST:PORT" in results[0].stderr
+    assert [(result.returncode, result.stdout) for result in results] == [(3, "")] * 4
+    assert all("ID@HOST:PORT" in results[index].stderr for index in (0, 2, 3))
     cluster.wait_until_healthy()
     assert cluster.run_command("get", "key", "--seeds", seeds).stdout.strip() == "own"
-    with known_bug("released-address-binds-foreign-cluster", intermittent=True):
-        assert two_seed_result.stdout.strip() != "other"
+    assert other.get_status()["settings"]["retention"] == "none"
 
 
 def test_printed_seeds_name_the_cluster_for_clients_and_nodes(start_cluster):

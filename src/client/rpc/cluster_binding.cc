@@ -274,17 +274,12 @@ void ClusterBinding::MatchSeeds(const Vote& vote, const wire::AdminReply& reply)
   }
 }
 
-// The address that matched may have passed to the client's own cluster, which is silent. Only with
-// two seeds is there no better evidence to wait for.
+// The address that matched may have passed to the client's own cluster, which is silent.
 void ClusterBinding::AcceptSingleVote(const Vote& vote) {
-  if (ListOtherSeeds(vote).size() == 1) {
-    runtime_.HitProbe("client.bound_by_one_seed");
-    return Bind(vote.cluster_id);
-  }
-  unconfirmed_error_ = MakeStatus(
-      StatusCode::kUnavailable,
-      "only {} of cluster {:016x} answers, and of three or more seeds two must agree. {}",
-      vote.seed.address, ToInteger(vote.cluster_id), kClusterIdAdvice);
+  unconfirmed_error_ =
+      MakeStatus(StatusCode::kUnavailable,
+                 "only {} of cluster {:016x} answers, and of several seeds two must agree. {}",
+                 vote.seed.address, ToInteger(vote.cluster_id), kClusterIdAdvice);
   // A forced recovery must be possible through the last seed.
   if (absl::c_none_of(waiters_, [](const auto& entry) { return entry.second.is_command; })) return;
   runtime_.HitProbe("client.commands_bound_by_one_seed");

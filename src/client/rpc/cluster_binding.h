@@ -20,9 +20,9 @@ Result<ClientOptions> NormalizeSeeds(ClientOptions options);
 // the nodes of every other cluster.
 //
 // Three random seeds are pinged, and a further one for each that fails or disagrees.
-// The client is bound once two nodes agree, or one has ClientOptions::cluster_id. With two seeds,
-// and for operator commands, it suffices that one answer has stayed the only one for 250 ms and
-// that node knows another seed as a node of its cluster.
+// The client is bound once two nodes agree, or one has ClientOptions::cluster_id. For some
+// operator commands, it suffices that one answer has stayed the only one for 250 ms and that node
+// knows another seed as a node of its cluster.
 class ClusterBinding {
  public:
   // A single seed needs no vote: the transport can adopt the cluster id of its first reply.

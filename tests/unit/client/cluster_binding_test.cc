@@ -99,11 +99,12 @@ TEST_F(ClusterBindingTest, SlowTlsHandshakesCauseFewFurtherPings) {
   EXPECT_EQ(transport_->GetStats().open_connections, 2);
 }
 
-TEST_F(ClusterBindingTest, OneOfTwoSeedsIsAcceptedAfter250Milliseconds) {
+TEST_F(ClusterBindingTest, OneOfTwoSeedsIsAcceptedOnlyForCommandsAfter250Milliseconds) {
   StartSeeds({0xa, 0xa});
   world_.machine(0).CutPower();
   options_.seeds.push_back(options_.seeds[0]);
-  ASSERT_TRUE(BindNewClient().ok());
+  EXPECT_THAT(BindNewClient().message(), HasSubstr("two must agree"));
+  ASSERT_TRUE(BindNewClient(/*is_command=*/true).ok());
   EXPECT_GE(elapsed_, 250ms);
   EXPECT_LT(elapsed_, 300ms);
 }
