@@ -21,7 +21,7 @@ On real processes, five groups of the survivor had retired. After the missed nod
 
 **What remains.** Two retirements cannot be told from one of the recovered group:
 
-- One from before `upgrade finalize`. 0.6.0 recognizes only the highest version and position, and no record of the generation is left afterwards.
+- One that 0.6.0 or an unfinalized 0.7.0 wrote. 0.6.0 recognized only the highest version and position, and no record of the generation is left. 0.8.0 refuses such nodes, and so always names the generation.
 - One that followed an earlier recovery, if the later recovery missed that too. Both then chose the same generation.
 
 **Recovery.** Each replica retains a `retired` copy, which stays because the cluster has dead nodes. `repair` recreates the ranges, and `restore` of the salvaged copy refills them.
@@ -29,4 +29,4 @@ On real processes, five groups of the survivor had retired. After the missed nod
 **Peers.** TiKV's Online Unsafe Recovery excludes the case by its precondition: the operator must name all stores that cannot be recovered, and those must not restart (its page in the TiDB manual).
 
 **Tests.** `MissedRetirementTest`, `MembershipTest.RoutesAndRetirementsMergeByGeneration`, `RetainedCopyTest.RetirementOfAnEarlierGenerationDeletesNoReplica` and `spec/retirement.pml`.
-`RetirementBeforeUpgradeTest.RecoveredGroupKeepsServing` is the expected failure of the first remainder, and checks the recovery. The second has no test.
+`RetirementBeforeUpgradeTest.RecoveredGroupOutlastsATombstoneOfAnEarlierRelease` is the expected failure of the first remainder, and checks the recovery. The second has no test.

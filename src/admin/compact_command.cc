@@ -41,9 +41,7 @@ Problems ListUnavailableParts(const ClusterReport& cluster) {
 Problems ListFailures(const ClusterReport& cluster) {
   Problems problems;
   for (const auto& [node, report] : cluster.reports) {
-    if (!report.has_purge()) {  // Compatibility with 0.6.0: it ignores the request.
-      problems.push_back(DescribeHost(cluster, node) + " runs 0.6.0; upgrade it");
-    } else if (!report.purge().error().empty()) {
+    if (!report.purge().error().empty()) {
       problems.push_back(fmt::format("{}: {}", DescribeHost(cluster, node),
                                      DecodeStatus(report.purge().error()).message()));
     }

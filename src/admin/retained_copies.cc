@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "admin/commands.h"
-#include "base/cluster_version.h"
 #include "cluster_report/cluster_collector.h"
 #include "group/retained_copy_files.h"
 #include "protocol/json_bytes.h"
@@ -58,17 +57,6 @@ CollectionOptions MakeListingOptions() {
   return options;
 }
 
-// Compatibility with 0.6.0: it retains copies too, but reports none.
-std::set<std::string> ListPreviousReleaseHosts(const ClusterReport& cluster) {
-  std::set<std::string> hosts;
-  for (const auto& [node, report] : cluster.reports) {
-    if (ClusterVersion{report.supported_cluster_version()} < ClusterVersion::kRelease07) {
-      hosts.emplace(GetHostAddress(cluster.nodes.at(node).peer.address));
-    }
-  }
-  return hosts;
-}
-
 void SendDeletions(const InvocationPointer& invocation, const std::vector<NodeCopy>& copies) {
   std::map<NodeId, wire::NodeReportRequest> requests;
   for (const NodeCopy& entry : copies) requests[entry.node].add_deleted_copies(entry.copy.name);
@@ -103,8 +91,7 @@ void AddRetainedCopies(const ClusterReport& cluster, std::size_t max_count, json
 
 void RunCopiesList(const InvocationPointer& invocation) {
   const auto reply = [invocation](const ClusterReportPointer& cluster) {
-    json result = {{"silent_nodes", cluster->ListUnresponsiveHosts()},
-                   {"previous_release_nodes", ListPreviousReleaseHosts(*cluster)}};
+    json result = {{"silent_nodes", cluster->ListUnresponsiveHosts()}};
     AddRetainedCopies(*cluster, kMaxListedCopies, result);
     invocation->reply(FormatJson(result));
   };

@@ -196,9 +196,7 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
   void ForwardClaimsRequest(const GroupRoute& route, const wire::ClaimsRequest& request,
                             ReplyToken token) {
     const auto leader = std::ranges::find(route.members, route.leader, &Peer::id);
-    // Compatibility with 0.6.0: its followers answer too, and do not invalidate a planned repair.
-    if (leader == route.members.end() || leader->id == context_.membership.self().peer.id ||
-        !context_.membership.version_gate().IsEnabled(ClusterVersion::kRelease07)) {
+    if (leader == route.members.end() || leader->id == context_.membership.self().peer.id) {
       return context_.transport.ReplyError(token, MakeNotLeaderStatus(route.group));
     }
     auto relay_reply = [this, token](const Result<Incoming>& incoming) {

@@ -84,9 +84,6 @@ std::shared_ptr<CensusClient::Request> CensusClient::RequestCensus(
 
 Peer CensusClient::SelectCoordinator() const {
   const Membership& membership = context_.membership;
-  // Compatibility with 0.6.0: it does not answer kTakeCensus.
-  if (!membership.version_gate().IsEnabled(ClusterVersion::kRelease07))
-    return membership.self().peer;
   std::vector<const Peer*> candidates;
   for (const auto& [id, node] : membership.nodes()) {
     if (node.up && node.mode == NodeMode::kActive) candidates.push_back(&node.peer);

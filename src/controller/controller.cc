@@ -110,20 +110,12 @@ class NodeController final : public Controller {
     }
   }
 
-  // Requires that `replica` has applied the retirement of its group.
-  std::uint64_t GetRetiredGeneration(const Replica& replica) const {
-    // Compatibility with 0.6.0: it takes the retirement of one generation for an ordinary removal.
-    if (!context_.membership.version_gate().IsEnabled(ClusterVersion::kRelease07))
-      return raft::kAllGenerations;
-    return replica.GetStatus().generation;
-  }
-
   void DeleteRetiredReplicas() {
     std::map<GroupId, std::uint64_t> retired_generations;
     for (BucketGroup* group : context_.buckets.groups()) {
       if (!group->IsRetired()) continue;
       const Replica& replica = group->replica();
-      const std::uint64_t generation = GetRetiredGeneration(replica);
+      const std::uint64_t generation = replica.GetStatus().generation;
       context_.membership.PublishGroupRetired(replica.group(), generation);
       // Gossip ignores the retirement if it has the route of a later generation.
       retired_generations[replica.group()] = generation;

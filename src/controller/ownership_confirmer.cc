@@ -99,9 +99,8 @@ class OwnershipConfirmer::Attempt {
     }
     request_.set_group(ToInteger(other));
     request_.set_handoff_cursor(pending.handoff_cursor);
-    Duration timeout = ControllerContext::kCallTimeout;
-    if (MayRetry())
-      timeout = std::min<Duration>(timeout, kFirstClaimsTimeout * (pending.retry_count + 1));
+    const Duration timeout = std::min<Duration>(ControllerContext::kCallTimeout,
+                                                kFirstClaimsTimeout * (pending.retry_count + 1));
     context_.transport.Call(
         node->second.peer, MessageType::kListClaims, request_, {}, timeout,
         guard_.Wrap([this, other, leader = node->second.peer](const Result<Incoming>& incoming) {
@@ -110,15 +109,9 @@ class OwnershipConfirmer::Attempt {
         }));
   }
 
-  // Compatibility with 0.6.0: its followers answer too, and do not invalidate a planned repair.
-  bool MayRetry() const {
-    return context_.membership.version_gate().IsEnabled(ClusterVersion::kRelease07);
-  }
-
   void ScheduleRetry(GroupId other, const Status& error) {
     PendingGroup& pending = pending_groups_.at(other);
-    if (!MayRetry() || ++pending.retry_count > kMaxRetriesPerGroup ||
-        FindGroupInSameTerm() == nullptr) {
+    if (++pending.retry_count > kMaxRetriesPerGroup || FindGroupInSameTerm() == nullptr) {
       return Finish(error.AddContext("group " + FormatHexId(other)));
     }
     context_.runtime.HitProbe("recovery.claims_retried");

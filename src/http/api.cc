@@ -92,7 +92,8 @@ class Api {
   void HandleRequest(HttpRequest request, Responder respond) {
     const Result<const Endpoint*> endpoint = ResolveEndpoint(request);
     if (!endpoint) return respond(MakeErrorResponse(endpoint.error()));
-    // Compatibility with 0.6.0: its leaders would execute the write after the deadline.
+    // Compatibility with 0.7.0: until it is finalized, it may forward to a leader without
+    // deadlines.
     if (request.parameters.contains("deadline")) {
       const Status status = check_upgrade_(ClusterVersion::kRelease07, "the parameter `deadline`");
       if (!status.ok()) return respond(MakeErrorResponse(status));

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "admin/admin_service.h"
 #include "base/error.h"
 #include "controller/retired_state_collector.h"
@@ -79,7 +81,9 @@ class AssembledNode : public Node {
 
     transport_ = Transport::Create(runtime_, {.self = self.id,
                                               .supported_version = options_.supported_version,
-                                              .version_gate = version_gate_});
+                                              .get_required_version = [this](NodeId node) {
+                                                return GetRequiredVersion(node);
+                                              }});
     RP_RETURN_IF_ERROR(AssignResult(
         Membership::Start(runtime_, *transport_, metrics_, MakeMembershipOptions(self)),
         membership_));
@@ -137,6 +141,15 @@ class AssembledNode : public Node {
     for (const auto& [certificate_id, description] : settings.revocations)
       list->Add(certificate_id);
     transport_->CloseRevokedConnections();
+  }
+
+  // A removed node has no replica, and must still learn of its removal. An unknown one must not
+  // join once `upgrade finalize` may have counted this node as prepared.
+  ClusterVersion GetRequiredVersion(NodeId node) const {
+    if (membership_->GetNodeMode(node) >= NodeMode::kRemoved) return kPreviousClusterVersion;
+    const ClusterVersion published = version_gate_->version();
+    if (membership_->nodes().contains(node)) return published;
+    return std::max(published, data_directory_.upgrade_state().required);
   }
 
   // The gate of a node that has not joined is low, since its cluster may be unfinalized.

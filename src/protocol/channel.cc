@@ -78,12 +78,23 @@ Status Channel::AcceptHeader(const TransportIdentity& self, const FrameHeader& h
   return Status::Ok();
 }
 
-Status Channel::CheckPeerSupports(ClusterVersion cluster_version) const {
-  if (peer_id == NodeId{} || peer_hello_version >= GetHelloVersion(cluster_version)) {
-    return Status::Ok();
+Status Channel::CheckPeerRelease(const TransportIdentity& self) const {
+  if (peer_hello_version + 1 >= GetHelloVersion(self.supported_version)) return Status::Ok();
+  if (peer_id == NodeId{} && !outbound) {
+    return {StatusCode::kUnavailable,
+            "the client runs release 0.6, which nodes of 0.8 refuse: upgrade the client"};
   }
+  return MakeStatus(
+      StatusCode::kUnavailable,
+      "node {:016x} runs release 0.6, which 0.8 refuses: first upgrade the cluster to "
+      "0.7.0 and run `rpstore upgrade finalize`, or stop and upgrade all nodes at once",
+      ToInteger(peer_id));
+}
+
+Status Channel::CheckPeerSupports(ClusterVersion cluster_version) const {
+  if (peer_hello_version >= GetHelloVersion(cluster_version)) return Status::Ok();
   return MakeStatus(StatusCode::kUnavailable,
-                    "the cluster's upgrade is finalized, so node {:016x} needs release {} or later",
+                    "after `rpstore upgrade finalize`, node {:016x} needs release {} or later",
                     ToInteger(peer_id), GetClusterVersionName(cluster_version));
 }
 

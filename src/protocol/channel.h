@@ -37,7 +37,9 @@ struct Channel {
                                 const OutgoingBody& body) const;
   // Checks the identities in a received `header` and, if they match, completes the handshake.
   Status AcceptHeader(const TransportIdentity& self, const FrameHeader& header);
-  // Returns kUnavailable if the peer is a node whose hello does not support `cluster_version`.
+  // Returns kUnavailable if the peer's release is older than the one before that of `self`.
+  Status CheckPeerRelease(const TransportIdentity& self) const;
+  // Returns kUnavailable if the hello of the peer, a node, does not support `cluster_version`.
   Status CheckPeerSupports(ClusterVersion cluster_version) const;
   bool IsReceivingFrame() const { return connection && connection->IsReceivingFrame(); }
   // Returns whether a call has waited since `time`, and the peer's host acknowledges nothing.

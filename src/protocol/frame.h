@@ -43,7 +43,7 @@ enum class FrameKind : std::uint8_t {
 struct FrameHello {
   NodeId sender{};
   NodeId recipient{};
-  std::uint8_t sender_version = kWireVersion;
+  std::uint8_t sender_version = GetHelloVersion(kLatestClusterVersion);
 };
 
 struct FrameHeader {

@@ -177,6 +177,12 @@ class PooledTransport final : public Transport {
     return channel->handshake_time;
   }
 
+  bool IsPreviousRelease(const Peer& peer) const override {
+    const Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
+    return channel != nullptr && channel->received_hello &&
+           channel->peer_hello_version < GetHelloVersion(self_.supported_version);
+  }
+
   bool NeedsTlsHandshake(const Peer& peer) const override {
     return runtime_.network().UsesTls() && !GetHandshakeTime(peer);
   }
@@ -505,8 +511,10 @@ class PooledTransport final : public Transport {
 
   // Applies to every frame, since the gate may rise while a connection is open.
   Status CheckPeerVersion(const Channel& channel) const {
-    if (!options_.version_gate) return Status::Ok();
-    return channel.CheckPeerSupports(options_.version_gate->version());
+    if (channel.peer_hello_version >= GetHelloVersion(self_.supported_version)) return Status::Ok();
+    RP_RETURN_IF_ERROR(channel.CheckPeerRelease(self_));
+    if (!options_.get_required_version || channel.peer_id == NodeId{}) return Status::Ok();
+    return channel.CheckPeerSupports(options_.get_required_version(channel.peer_id));
   }
 
   void ReceiveGoodbye(Channel& channel, const Frame& frame) {

@@ -3,6 +3,7 @@
 #include <google/protobuf/message_lite.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -70,8 +71,9 @@ struct TransportOptions {
   // A client takes the cluster id of the first initialized node that it reaches.
   bool adopts_cluster_id = true;
   ClusterVersion supported_version = kLatestClusterVersion;  // Stated in each hello.
-  // If set, nodes that do not support its version are refused. Clients never are.
-  std::shared_ptr<const VersionGate> version_gate;
+  // If set, a node of an earlier release is refused unless it supports the version that this
+  // returns for its id.
+  std::function<ClusterVersion(NodeId)> get_required_version;
 };
 
 struct TransportStats {
@@ -139,6 +141,8 @@ class Transport {
   virtual std::uint64_t GetCorrectedTimeUs() const = 0;
   // Returns when the first frame arrived on the open control connection to `peer`, if one has.
   virtual std::optional<TimePoint> GetHandshakeTime(const Peer& peer) const = 0;
+  // Returns whether the hello on that connection was of an earlier release.
+  virtual bool IsPreviousRelease(const Peer& peer) const = 0;
   // Returns whether a call to `peer` would wait for a TLS handshake, which a busy node postpones.
   virtual bool NeedsTlsHandshake(const Peer& peer) const = 0;
   // Closes the control connection to `peer` if nothing has arrived on it, which spares a busy node

@@ -16,8 +16,8 @@ constexpr std::uint64_t GetGeneration(Term term) {
   return ToInteger(term) >> kTermBitsPerGeneration;
 }
 
-// Compatibility with 0.6.0: its retirements name no generation, and apply to all. This is the
-// highest generation that a route's version can hold.
+// The highest generation that a route's version can hold. A tombstone has it if it was written by
+// 0.6.0, or by 0.7.0 before `upgrade finalize`.
 inline constexpr std::uint64_t kAllGenerations = UINT64_MAX >> kRouteVersionIndexBits;
 
 // Returns the highest term of `generation`.

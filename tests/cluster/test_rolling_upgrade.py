@@ -2,8 +2,11 @@
 
 import json
 import random
+import re
+import subprocess
 import time
 from collections import Counter
+from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import urlopen
 
@@ -172,6 +175,20 @@ def test_every_node_goes_back_after_the_new_program_rewrote_its_files(start_old_
     new.run_command("upgrade", "finalize")
     require_finalized(new)
     assert scan_records(old) == records
+
+
+@pytest.mark.parametrize("command", ["server", "gateway"])
+def test_steps_for_going_back_name_every_new_option(command):
+    def list_options(binary_path):
+        usage = subprocess.check_output([binary_path, command, "--help"], text=True)
+        return set(re.findall(r"^ +(?:-\w, ?)?--([\w-]+)", usage, re.MULTILINE))
+
+    guide = (Path(__file__).parents[2] / "docs/guide/upgrade.md").read_text()
+    steps = guide.partition("**To go back**")[2].partition("\n## ")[0]
+    options = list_options(get_binary_path())
+    assert "public-urls" in options
+    assert {option for option in options - list_options(get_previous_binary_path())
+            if f"`{option}`" not in steps} == set()
 
 
 def test_finalize_names_old_and_silent_nodes_and_changes_nothing(start_old_cluster):

@@ -252,12 +252,19 @@ class RetirementBeforeUpgradeTest : public MissedRetirementTest {
 };
 
 TEST_F(RetirementBeforeUpgradeTest, RecoveredGroupKeepsServing) {
+  ASSERT_NO_FATAL_FAILURE(StartMissedNode());
+  world_.RunFor(60s);
+  ExpectGroupServesKey();
+}
+
+TEST_F(RetirementBeforeUpgradeTest, RecoveredGroupOutlastsATombstoneOfAnEarlierRelease) {
   SimClient& client = AddSurvivorClient();
   ASSERT_NO_FATAL_FAILURE(StartMissedNode());
-  // Version 0.6.0 recognizes no other retirement.
-  EXPECT_GE(GetGroupHost(3).ListRetiredGroups().at(group_), raft::kAllGenerations);
+  cluster_.node(3)->context().membership.PublishGroupRetired(group_, raft::kAllGenerations);
   world_.RunFor(60s);
-  EXPECT_KNOWN_BUG("missed-retirement-stops-recovered-group", client.Get("key") == "newest");
+  const Result<std::string> value = client.Get("key");
+  ASSERT_TRUE(value == "newest" || (!value && value.error().code() == StatusCode::kUnavailable));
+  EXPECT_KNOWN_BUG("missed-retirement-stops-recovered-group", value.has_value());
 
   ASSERT_TRUE(client.Administer(
       "node-remove",

@@ -160,6 +160,44 @@ TEST_F(UpgradeTest, RestartedNodeKeepsTheVersionOfThePreviousRelease) {
   ASSERT_TRUE(cluster_.HealAll().ok());
 }
 
+TEST_F(UpgradeTest, OldNodeThatReturnsAfterTheUpgradeLearnsThatItIsDead) {
+  const std::size_t index = cluster_.AddNode(kOldVersion);
+  world_.RunFor(5s);
+  const NodeId id = cluster_.node_id(index);
+  cluster_.machine(index).Crash();
+  world_.RunFor(15s);
+  ASSERT_TRUE(client_.Administer("node-remove", {{"nodes", {FormatHexId(id)}}, {"dead", true}}));
+  ASSERT_EQ(cluster_.FinalizeUpgrade().ToString(), "ok");
+  ASSERT_TRUE(world_.RunUntil(
+      [&] {
+        return absl::c_none_of(cluster_.ListRunningNodes(), [&](const Node* node) {
+          return node->context().membership.nodes().contains(id);
+        });
+      },
+      5min));
+  ASSERT_TRUE(cluster_.StartNode(index).ok());
+  const Membership& membership = cluster_.node(index)->context().membership;
+  EXPECT_TRUE(world_.RunUntil([&] { return membership.GetNodeMode(id) >= NodeMode::kDead; }, 30s));
+  cluster_.DestroyNode(index);
+}
+
+// No node knows the command, so its refusal shows which release was the last to get it.
+TEST_F(UpgradeTest, CommandThatAnOldNodeDoesNotKnowIsRepeatedOnAnUpgradedOne) {
+  for (const std::size_t index : {0, 1, 2}) {
+    ASSERT_TRUE(cluster_.RestartWithVersion(index, kOldVersion).ok());
+    ASSERT_TRUE(cluster_.WaitUntilFullyReplicated().ok());
+  }
+  ClientOptions options{.seeds = {"node0:7000", "node1:7000", "node2:7000"}};
+  const Status status = cluster_.AddClient(options).Administer("later-command").error();
+  EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+  EXPECT_THAT(status.message(), testing::ContainsRegex("node[012]:7000 runs the previous release"));
+  options.seeds.emplace_back("node3:7000");
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(cluster_.AddClient(options).Administer("later-command").error().code(),
+              StatusCode::kInvalidArgument);
+  }
+}
+
 TEST_F(UpgradeTest, NewNodeCanGoBack) {
   const std::size_t index = cluster_.AddNode();
   world_.RunFor(20s);
@@ -191,7 +229,20 @@ TEST_F(UpgradeTest, OldNodeThatJoinsDuringThePreparationStopsTheCommand) {
   ASSERT_TRUE(cluster_.HealAll().ok());
 }
 
-// The version is published past the command's check, as when an old node joins just after it.
+TEST_F(UpgradeTest, OldNodeCannotJoinOnceEveryNodeIsPrepared) {
+  for (Node* node : cluster_.ListRunningNodes()) {
+    node->context().directory.RaiseUpgradeStage(kLatestClusterVersion, UpgradeStage::kPrepared);
+  }
+  world_.RunFor(2s);
+  const std::size_t index = cluster_.AddNode(kOldVersion);
+  world_.RunFor(10s);
+  EXPECT_FALSE(cluster_.node(0)->context().membership.nodes().contains(cluster_.node_id(index)));
+  EXPECT_EQ(cluster_.FinalizeUpgrade().ToString(), "ok");
+  ASSERT_TRUE(cluster_.RestartWithVersion(index, kLatestClusterVersion).ok());
+  ExpectFinalized(cluster_);
+}
+
+// The version is published past the command's check.
 TEST_F(UpgradeTest, GroupLogsTheVersionOnlyOnceItsOldMemberIsReplaced) {
   const std::size_t old_index = cluster_.FindReplicaNodes("key").back();
   ASSERT_TRUE(cluster_.RestartWithVersion(old_index, kOldVersion).ok());

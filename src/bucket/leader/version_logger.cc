@@ -18,7 +18,6 @@ void VersionLogger::LogVersion() {
   context_.host.runtime.HitProbe("upgrade.version_proposed");
 }
 
-// An empty node of the previous release can join, and get a replica, while the command runs.
 bool VersionLogger::IsSupportedByMembers(ClusterVersion version) const {
   const Membership& membership = context_.host.membership;
   return absl::c_all_of(context_.replica.GetStatus().members, [&](const MemberStatus& member) {

@@ -5,7 +5,6 @@
 #include <filesystem>
 
 #include "base/error.h"
-#include "base/upgrade.h"
 #include "cli/command.h"
 #include "cli/connection_flags.h"
 #include "cli/operator/admin_client.h"
@@ -112,10 +111,6 @@ Status RevokeCertificate(const ConnectionFlags& connection, std::string path) {
                                    {"name", certificate->name},
                                    {"role", GetRoleName(certificate->role)}},
                                   result);
-  // Compatibility with 0.6.0: such a node does not know the command.
-  if (status.message().find("unknown command") != std::string::npos)
-    return CheckUpgradeFinalized(ClusterVersion::kRelease06, ClusterVersion::kRelease07,
-                                 "`cert revoke`");
   RP_RETURN_IF_ERROR(status);
   fmt::print("{}:\n", result["changed"] == true ? "Revoked" : "Already revoked");
   PrintRevocations(nlohmann::json::array({result}));

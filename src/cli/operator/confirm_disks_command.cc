@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
-#include "base/upgrade.h"
 #include "cli/connection_flags.h"
 #include "cli/operator/admin_client.h"
 #include "cli/operator/report_format.h"
@@ -31,13 +30,7 @@ void PrintResult(const json& result) {
 // The statement holds for the time of the command, so it is not repeated automatically.
 Status ConfirmDisks(Client& client, bool as_json) {
   json result;
-  const Status status = CallAdmin(client, "node-confirm-disks", {}, result);
-  // Compatibility with 0.6.0: such a node does not know the command.
-  if (status.message().find("unknown command") != std::string::npos) {
-    return CheckUpgradeFinalized(ClusterVersion::kRelease06, ClusterVersion::kRelease07,
-                                 "`node confirm-disks`");
-  }
-  RP_RETURN_IF_ERROR(status);
+  RP_RETURN_IF_ERROR(CallAdmin(client, "node-confirm-disks", {}, result));
   as_json ? fmt::print("{}\n", result.dump()) : PrintResult(result);
   if (result.at("waiting_groups").empty() && result.at("has_ownerless_keys") != true) {
     return Status::Ok();

@@ -27,12 +27,6 @@ Status ListCopies(Client& client, bool as_json) {
   if (!silent_nodes.empty()) {
     PrintDiagnostic(fmt::format("These nodes did not answer: {}", fmt::join(silent_nodes, ", ")));
   }
-  // Compatibility with 0.6.0: see ListPreviousReleaseHosts.
-  const auto old_nodes = result.value("previous_release_nodes", std::vector<std::string>());
-  if (!old_nodes.empty()) {
-    PrintDiagnostic(fmt::format("These nodes report no copies until they are upgraded: {}",
-                                fmt::join(old_nodes, ", ")));
-  }
   return Status::Ok();
 }
 

@@ -39,9 +39,8 @@ void PrintTotals(const json& status) {
     versions.push_back(
         fmt::format("{} on {}", absl::CHexEscape(entry.key()), entry.value().dump()));
   }
-  // Compatibility with 0.6.0: such a node reports no cluster version.
   fmt::print("Versions {}; cluster version {}\n", fmt::join(versions, ", "),
-             absl::CHexEscape(status.value("cluster_version", "0.6")));
+             absl::CHexEscape(status.value("cluster_version", "")));
   fmt::print("Groups   {} ({} under-replicated, {} unavailable)\n", get_count("groups"),
              get_count("groups_under_replicated"), get_count("groups_unavailable"));
   fmt::print("Buckets  {} (splits {}, merges {}, handoffs {}, index pages {})\n",

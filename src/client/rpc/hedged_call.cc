@@ -100,11 +100,20 @@ Location ConvertToLocation(const LocatedBucket& located) {
   return location;
 }
 
+bool IsInspection(std::string_view command) {
+  return command == "ping" || command == "status" || command == "buckets" ||
+         command == "config-get" || command == "cert-list";
+}
+
+// A recovery must be possible through the last seed. Any other change waits for a second vote.
+bool AcceptsSingleVote(std::string_view command) {
+  return IsInspection(command) || command.starts_with("node-") || command == "repair" ||
+         command == "verify" || command == "copies-list";
+}
+
 void CallCommand(Context& context, const Peer& peer, wire::AdminRequest request, Duration timeout,
                  Callback<Result<std::string>> done) {
-  const std::string& command = request.command();
-  const bool is_read_only = command == "ping" || command == "status" || command == "buckets" ||
-                            command == "config-get" || command == "cert-list";
+  const bool is_read_only = IsInspection(request.command());
   request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
   // Not the corrected time, which follows the cluster's clocks.
   request.set_caller_time_us(context.runtime.GetWallTime().time_since_epoch() /
@@ -124,6 +133,47 @@ void CallCommand(Context& context, const Peer& peer, wire::AdminRequest request,
         done(
             MakeError(had_no_effect ? Status(StatusCode::kUnavailable, status.message()) : status));
       });
+}
+
+Duration GetRemainingTime(const Context& context, TimePoint deadline) {
+  return std::max(deadline - context.runtime.Now(), Duration(1));
+}
+
+// Calls the last of `alternates` that answers and runs this release, or fails with `refusal`.
+void CallAlternate(Context& context, const wire::AdminRequest& request, TimePoint deadline,
+                   std::vector<Peer> alternates, Status refusal,
+                   Callback<Result<std::string>> done) {
+  constexpr Duration kPingTimeout = std::chrono::seconds(1);
+  if (alternates.empty() || context.runtime.Now() >= deadline) return done(MakeError(refusal));
+  const Peer peer = alternates.back();
+  alternates.pop_back();
+  context.transport->Call(
+      peer, MessageType::kPing, wire::RequestHeader(), {}, kPingTimeout,
+      [=, &context, done = std::move(done)](const Result<Incoming>& answer) mutable {
+        if (!answer || context.transport->IsPreviousRelease(peer)) {
+          return CallAlternate(context, request, deadline, std::move(alternates),
+                               std::move(refusal), std::move(done));
+        }
+        CallCommand(context, peer, request, GetRemainingTime(context, deadline), std::move(done));
+      });
+}
+
+// If `peer` runs the previous release and does not know the command, repeats it on another contact.
+void CallCommandOfAnyRelease(Context& context, const Peer& peer, const wire::AdminRequest& request,
+                             TimePoint deadline, Callback<Result<std::string>> done) {
+  CallCommand(context, peer, request, GetRemainingTime(context, deadline),
+              [=, &context, done = std::move(done)](Result<std::string> result) mutable {
+                if (result || !context.transport->IsPreviousRelease(peer) ||
+                    result.error().message().find("unknown command") == std::string::npos) {
+                  return done(std::move(result));
+                }
+                CallAlternate(context, request, deadline, context.view.contacts(),
+                              MakeStatus(StatusCode::kUnavailable,
+                                         "{} runs the previous release, which has no command "
+                                         "\"{}\"; give an upgraded node as a seed",
+                                         peer.address, request.command()),
+                              std::move(done));
+              });
 }
 
 }  // namespace
@@ -179,8 +229,15 @@ void StartAdminister(Context& context, const std::string& command,
   auto run_command = [&context, deadline, request = std::move(request),
                       done = std::move(done)](Result<Peer> peer) mutable {
     if (!peer) return done(MakeError(peer.error()));
-    CallCommand(context, *peer, std::move(request),
-                std::max(deadline - context.runtime.Now(), Duration(1)), std::move(done));
+    if (context.binding.is_bound() || context.binding.confirmed_seeds().empty() ||
+        AcceptsSingleVote(request.command())) {
+      return CallCommandOfAnyRelease(context, *peer, request, deadline, std::move(done));
+    }
+    context.binding.AwaitBinding(
+        deadline, [=, &context, done = std::move(done)](const Status& status) mutable {
+          if (!status.ok()) return done(MakeError(status));
+          CallCommandOfAnyRelease(context, *peer, request, deadline, std::move(done));
+        });
   };
   context.binding.AwaitBindingOrUninitializedSeed(
       deadline,

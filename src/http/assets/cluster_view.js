@@ -16,8 +16,7 @@ function renderSummary(status) {
   const formatTotal = (name) => (isComplete ? formatCount(status[name]) : UNKNOWN);
   const figures = Object.entries({
     "Nodes up": `${status.nodes_up} / ${status.nodes.length}`,
-    // Compatibility with 0.6.0: such a node reports no cluster version.
-    "Cluster version": status.cluster_version ?? "0.6",
+    "Cluster version": status.cluster_version,
     "Groups": formatTotal("groups"),
     "Buckets": formatTotal("buckets"),
     "Index pages": formatCount(status.index_pages),

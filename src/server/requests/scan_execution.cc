@@ -32,7 +32,7 @@ std::optional<TermClaim> FindTermClaim(
     if (GroupId{claim.group()} != replica.group()) continue;
     if (!replica.IsLeader() || Term{claim.term()} < replica.GetAppliedPosition().term)
       return std::nullopt;
-    // Compatibility with 0.6.0: its clients would accept the confirmation of a superseded follower.
+    // Compatibility with 0.7.0: it forwards for clients that would accept a superseded follower.
     if (!claim.compares_verification() &&
         !replica.GetVerificationRecord(NodeId{claim.follower()}).IsEmpty()) {
       return std::nullopt;

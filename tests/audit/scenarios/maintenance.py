@@ -53,7 +53,7 @@ def upgrade_nodes(injector: Injector) -> None:
     cluster.binary_path = old_binary_path
     old_status = cluster.run_command("status", check=False)
     cluster.binary_path = get_binary_path()
-    assert old_status.returncode == 0 or "wire version" in old_status.stderr, old_status
+    assert old_status.returncode == 0 or "upgrade" in old_status.stderr, old_status
 
 
 def drain_leader(injector: Injector) -> None:

@@ -35,8 +35,9 @@ Status SimCluster::Initialize() {
   });
   if (!created) return created.error();
   if (options_.starts_finalized) return Status::Ok();
+  const bool is_rolling = options_.previous_version == kPreviousClusterVersion;
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
-    RP_RETURN_IF_ERROR(WaitUntilFullyReplicated());
+    if (is_rolling || index == 0) RP_RETURN_IF_ERROR(WaitUntilFullyReplicated());
     RP_RETURN_IF_ERROR(RestartWithVersion(index, kLatestClusterVersion));
   }
   return WaitUntilFullyReplicated();

@@ -340,7 +340,8 @@ TEST_F(TransportTest, PeerOfAnotherWireVersionIsRefusedInItsOwnVersion) {
 TEST_F(TransportTest, RaisedGateRefusesAnOldNodeOnItsOpenConnectionButNoClient) {
   constexpr ClusterVersion kOldVersion = kPreviousClusterVersion;
   const auto gate = std::make_shared<VersionGate>(kOldVersion);
-  StartServer({.self = kServerId, .version_gate = gate});
+  StartServer(
+      {.self = kServerId, .get_required_version = [gate](NodeId) { return gate->version(); }});
   Transport& old_node =
       StartTransport(world_.AddMachine(), {.self = NodeId{1}, .supported_version = kOldVersion});
   Transport& new_node = StartTransport(world_.AddMachine(), {.self = NodeId{2}});
@@ -355,10 +356,24 @@ TEST_F(TransportTest, RaisedGateRefusesAnOldNodeOnItsOpenConnectionButNoClient) 
   EXPECT_EQ(GetCallStatus(old_client), "ok");
 }
 
+TEST_F(TransportTest, ReleaseBeforeThePreviousIsRefusedWithTheUpgradeStep) {
+  constexpr ClusterVersion kOldVersion = ClusterVersion::kRelease06;
+  Transport& old_node =
+      StartTransport(world_.AddMachine(), {.self = NodeId{1}, .supported_version = kOldVersion});
+  Transport& old_client = StartTransport(world_.AddMachine(), {.supported_version = kOldVersion});
+  EXPECT_THAT(GetCallStatus(old_node), HasSubstr("first upgrade the cluster to 0.7.0"));
+  EXPECT_THAT(GetCallStatus(old_client), HasSubstr("upgrade the client"));
+  EXPECT_TRUE(delivery_counts_.empty());
+  StartServer({.self = kServerId, .supported_version = kOldVersion});
+  EXPECT_THAT(GetCallStatus(StartTransport(world_.AddMachine(), {})),
+              HasSubstr("first upgrade the cluster to 0.7.0"));
+}
+
 TEST_F(TransportTest, RaisedGateIgnoresTheReplyOfAnOldNode) {
   StartServer({.self = kServerId, .supported_version = kPreviousClusterVersion});
   Transport& node = StartTransport(
-      world_.AddMachine(), {.self = NodeId{1}, .version_gate = std::make_shared<VersionGate>()});
+      world_.AddMachine(),
+      {.self = NodeId{1}, .get_required_version = [](NodeId) { return kLatestClusterVersion; }});
   EXPECT_THAT(GetCallStatus(node), StartsWith("outcome_unknown"));
   StartServer({.self = kServerId});
   world_.RunFor(seconds(1));
