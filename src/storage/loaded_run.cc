@@ -8,11 +8,11 @@
 namespace rpstore::storage {
 namespace {
 
-// A split or an erasure may have clipped or filtered the table since it was added. Clipping an
-// entry off a table in memory always lowers the estimate of its size.
+// A split or an erasure may have clipped or filtered the table since it was added.
 bool IsSmallWholeTable(const TableRef& reference) {
   return reference.raw_bytes < kTableRawBytes && reference.filter.MatchesAll() &&
-         reference.raw_bytes == reference.table->stats.raw_bytes;
+         !reference.table->is_on_disk() &&
+         reference.clip.Covers(reference.table->contents->GetBounds());
 }
 
 }  // namespace
