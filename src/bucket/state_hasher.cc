@@ -38,8 +38,10 @@ StateHasher::StateHasher(Runtime& runtime, const GroupState& state)
 
 void StateHasher::ReadNextChunk() {
   if (unread_.empty()) {
-    result_ = hash_;
-    return;
+    // The reads may have used the page cache, or the descriptor of a deleted file.
+    return store_.VerifyFiles(guard_.Wrap([this](const Status& status) {
+      result_ = status.ok() ? Result<std::uint64_t>(hash_) : MakeError(status);
+    }));
   }
   const PinnedInterval interval = unread_.front();
   interval.snapshot->Read(interval.range, {.includes_commit_times = true},

@@ -10,7 +10,7 @@ namespace rpstore::bucket {
 
 // Hashes the logical state of a replica as of construction: its buckets, deduplication table and
 // owned records. The hash does not depend on how the records are laid out in runs and blocks, so it
-// is equal on all replicas at one log position.
+// is equal on all replicas at one log position. The result is an error if a file is damaged.
 class StateHasher {
  public:
   StateHasher(Runtime& runtime, const GroupState& state);

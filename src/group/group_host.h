@@ -64,8 +64,10 @@ struct GroupHostOptions {
   // source's copy does not spread. Returns kCorruption if the file is damaged.
   Status (*verify_state_file)(FileSystem& file_system, const std::string& path) = nullptr;
   // Optional. Replaces a damaged file with one of the original bytes, without a peer, on a worker
-  // thread. Returns false if the file is intact, and an error if it stays damaged.
-  Result<bool> (*rebuild_state_file)(FileSystem& file_system, const std::string& path) = nullptr;
+  // thread. Returns false if the file is intact, and an error if it stays damaged. `open_file` is
+  // the result of Checkpoint::find_open_file.
+  Result<bool> (*rebuild_state_file)(FileSystem& file_system, const std::string& path,
+                                     File* open_file) = nullptr;
 };
 
 // The replicas of one node, with their shared WAL and per-peer message batching. Confined to one

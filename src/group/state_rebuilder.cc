@@ -58,10 +58,12 @@ void StateRebuilder::RebuildNextFile() {
   std::string name = std::move(remaining_names_.back());
   remaining_names_.pop_back();
   const auto is_rebuilt = std::make_shared<bool>(false);
+  const auto& find_open_file = checkpointer_.checkpoint().find_open_file;
   checkpointer_.directory().EnqueueWork(
       [rebuild_file = context_.options.rebuild_state_file, is_rebuilt,
+       open_file = find_open_file ? find_open_file(name) : nullptr,
        path = checkpointer_.GetStatePath() + "/" + name](FileSystem& file_system) {
-        const Result<bool> result = rebuild_file(file_system, path);
+        const Result<bool> result = rebuild_file(file_system, path, open_file.get());
         *is_rebuilt = result.value_or(false);
         return result ? Status::Ok() : result.error();
       },
@@ -73,8 +75,8 @@ void StateRebuilder::RebuildNextFile() {
 
 void StateRebuilder::RecordResult(const std::string& name, const Status& status, bool is_rebuilt) {
   if (is_rebuilt) {
-    spdlog::warn("rebuilt the damaged file {}/{} from its parity", checkpointer_.GetStatePath(),
-                 name);
+    spdlog::warn("rebuilt the damaged file {}/{} from its parity or its cached contents",
+                 checkpointer_.GetStatePath(), name);
     context_.runtime.HitProbe("group.state_file_rebuilt");
     rebuilt_files_.Increment();
     has_replaced_files_ = true;

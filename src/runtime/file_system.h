@@ -49,7 +49,12 @@ struct DiskSpace {
   std::uint64_t available_bytes = 0;
 };
 
-enum class OpenMode : std::uint8_t { kExisting, kCreateOrTruncate, kReadOnly };
+enum class OpenMode : std::uint8_t {
+  kExisting,
+  kCreateOrTruncate,
+  kReadOnly,
+  kUncached,  // Like kReadOnly, but Read bypasses the page cache if the file system allows that.
+};
 
 // Creations, renames and removals are durable only after SyncDirectory on the parent.
 class FileSystem {

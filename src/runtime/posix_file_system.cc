@@ -14,6 +14,7 @@
 #include <chrono>
 #include <filesystem>
 #include <fstream>
+#include <memory>
 #include <thread>
 #include <utility>
 
@@ -39,7 +40,7 @@ bool IsOnTmpfs(int descriptor) {
   return fstatfs(descriptor, &information) == 0 && information.f_type == TMPFS_MAGIC;
 }
 
-class PosixFile final : public File {
+class PosixFile : public File {
  public:
   static Result<std::shared_ptr<PosixFile>> Open(const std::string& path, int flags) {
     const int descriptor = TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, 0640));
@@ -53,6 +54,7 @@ class PosixFile final : public File {
   ~PosixFile() override { close(descriptor_); }
 
   int descriptor() const { return descriptor_; }
+  const std::string& path() const { return path_; }
 
   Result<Slice> Read(std::uint64_t offset, std::size_t length) override {
     const auto buffer = std::make_shared_for_overwrite<char[]>(length);
@@ -116,6 +118,40 @@ class PosixFile final : public File {
   const std::string path_;
 };
 
+class UncachedFile final : public PosixFile {
+ public:
+  using PosixFile::PosixFile;
+
+  static Result<std::shared_ptr<File>> Open(const std::string& path) {
+    const int descriptor = TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (descriptor < 0) return MakeError(MakeErrnoStatus("open", path));
+    fcntl(descriptor, F_SETFL, O_DIRECT);  // Fails on a file system without direct I/O.
+    return std::make_shared<UncachedFile>(descriptor, path);
+  }
+
+  Result<Slice> Read(std::uint64_t offset, std::size_t length) override {
+    const std::size_t skipped_bytes = offset % kAlignment;
+    const std::size_t aligned_bytes =
+        (skipped_bytes + length + kAlignment - 1) / kAlignment * kAlignment;
+    std::size_t buffer_bytes = aligned_bytes + kAlignment;
+    const auto buffer = std::make_shared_for_overwrite<char[]>(buffer_bytes);
+    void* start = buffer.get();
+    std::align(kAlignment, aligned_bytes, start, buffer_bytes);
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(pread(descriptor(), start, aligned_bytes, offset - skipped_bytes));
+    if (std::cmp_greater_equal(count, skipped_bytes + length)) {
+      return Slice(buffer, {static_cast<char*>(start) + skipped_bytes, length});
+    }
+    if (count < 0 && errno != EINVAL) return MakeError(MakeErrnoStatus("read", path()));
+    // The read was short, or the file system requires a larger alignment.
+    fcntl(descriptor(), F_SETFL, 0);
+    return PosixFile::Read(offset, length);
+  }
+
+ private:
+  static constexpr std::size_t kAlignment = 4096;
+};
+
 class PosixMapping final : public MappedFile {
  public:
   PosixMapping(std::shared_ptr<File> locked_file, std::span<char> bytes,
@@ -152,6 +188,7 @@ Result<std::shared_ptr<PosixFile>> OpenAndLock(const std::string& path, int flag
 class PosixFileSystem final : public FileSystem {
  public:
   Result<std::shared_ptr<File>> OpenFile(const std::string& path, OpenMode mode) override {
+    if (mode == OpenMode::kUncached) return UncachedFile::Open(path);
     if (mode == OpenMode::kReadOnly) return PosixFile::Open(path, O_RDONLY);
     return PosixFile::Open(path, mode == OpenMode::kExisting ? O_RDWR : O_RDWR | O_CREAT | O_TRUNC);
   }

@@ -29,7 +29,8 @@ Status LinkSegmentFile(const std::string& source_path, const storage::SegmentFil
                       error.message());
   }
   // It replaces the link, not its target. FindDamagedRanges finds the damage that remains.
-  const Result<bool> rebuilt = storage::RebuildSegmentFile(GetPosixFileSystem(), file.path());
+  const Result<bool> rebuilt =
+      storage::RebuildSegmentFile(GetPosixFileSystem(), file.path(), nullptr);
   return !rebuilt && rebuilt.error().code() == StatusCode::kDiskFull ? rebuilt.error()
                                                                      : Status::Ok();
 }

@@ -247,7 +247,7 @@ void PartitionedStore::RunMaintenance(std::uint64_t scrub_bytes) {
   }
   MergeErasedSpan();
   flusher_.RetryFailedFlush();
-  scrubber_.ContinuePass(scrub_bytes);
+  scrubber_.Tick(scrub_bytes);
   segments_.DeleteUnreferencedFiles();
 }
 

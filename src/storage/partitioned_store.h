@@ -61,6 +61,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   void CreateCheckpoint(Callback<Result<Checkpoint>> done) override;
   std::shared_ptr<RangePurge> StartPurge(const KeyRange& range) override;
   void ScrubRange(const KeyRange& range) override { scrubber_.ScrubRange(range); }
+  void VerifyFiles(Callback<Status> done) override { scrubber_.VerifyFiles(std::move(done)); }
   Status CheckDisk() const override;
 
  private:

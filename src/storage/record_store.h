@@ -165,6 +165,9 @@ class RecordStore {
   virtual std::shared_ptr<RangePurge> StartPurge(const KeyRange& range) = 0;
   // Verifies the stored blocks of `range` now, ahead of the periodic scrub.
   virtual void ScrubRange(const KeyRange& range) = 0;
+  // Verifies every file on the disk now, without a rate limit. Reports the first damage even if the
+  // file could be restored.
+  virtual void VerifyFiles(Callback<Status> done) = 0;
   // Returns an error while flushes fail, or a flush or a step of the scrub hangs.
   virtual Status CheckDisk() const = 0;
 };

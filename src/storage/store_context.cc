@@ -19,7 +19,8 @@ EngineResources::EngineResources(Runtime& node_runtime, Metrics& metrics,
       lookup_blocks(metrics.GetCounter("storage_lookup_blocks_total",
                                        "Blocks decoded by point lookups and existence checks.")),
       corruptions(metrics.GetCounter("storage_corruptions_total",
-                                     "Times that stored data was found damaged.")) {}
+                                     "Times that stored data was found damaged.")),
+      restored_damage(metrics) {}
 
 const Status& StoreContext::ReportIfCorrupt(const Status& status) {
   if (status.code() != StatusCode::kCorruption || std::exchange(report_posted_, true)) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "base/corruption_metrics.h"
 #include "storage/record_store.h"
 #include "storage/table/key_filter.h"
 #include "storage/table/table_cache.h"
@@ -28,6 +29,7 @@ struct EngineResources {
   prometheus::Counter& blocking_reads;
   prometheus::Counter& lookup_blocks;
   prometheus::Counter& corruptions;
+  const CorruptionMetrics restored_damage;  // No replica learns of it.
 };
 
 // What the components of one store share. Only the store owns it, so a weak pointer to it expires

@@ -63,6 +63,24 @@ def test_running_nodes_rebuild_a_block_that_all_have_lost(stored_cluster):
     assert cluster.sum_metrics()["rpstore_storage_without_parity_bytes"] == 0
 
 
+def test_files_that_all_nodes_have_deleted_are_written_again(start_cluster):
+    cluster = start_cluster(http=True)
+    records = make_records("R1/", 2000)
+    import_records(cluster, records)
+    cluster.run_command("compact", "--all")
+    cluster.run_command("verify")
+    for node in cluster.nodes:
+        for path in list_segment_files(node):
+            path.unlink(missing_ok=True)
+    cluster.run_command("verify", check=False)  # It fails unless the scrubber was faster.
+    assert cluster.sum_metrics()["rpstore_replica_corruptions_total"] >= 3
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        node.start()
+    assert scan_records(cluster, "--timeout", "30s") == records
+
+
 def test_insert_into_a_block_beyond_the_parity_blocks_no_other_write(stored_cluster):
     cluster, records = stored_cluster
     invert_first_bytes(cluster, divisor=10)

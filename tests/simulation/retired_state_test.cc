@@ -98,7 +98,10 @@ TEST_F(RetiredStateTest, IsDeletedOnlyOnceTheNewOwnerHasNoDamage) {
   SimulatedDisk& disk = cluster_.machine(follower).disk();
   const auto paths = disk.ListFiles(fmt::format("/{:016x}/state-", ToInteger(target_.group)));
   ASSERT_THAT(paths, testing::Not(IsEmpty()));
-  for (const std::string& path : paths) disk.Remove(path);
+  for (const std::string& path : paths) {
+    disk.OpenFile(path, OpenMode::kReadOnly).value()->Truncate();  // Also for an open descriptor.
+    disk.Remove(path);
+  }
   Replica& replica = *cluster_.node(follower)->context().groups.FindReplica(target_.group);
   replica.ReportCorruption({StatusCode::kCorruption, "a segment file is missing"});
   ASSERT_NO_FATAL_FAILURE(StartSurvivor());

@@ -1,13 +1,20 @@
 #include "storage/maintenance/scrubber.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
 #include "base/error.h"
 #include "format/commit_time_column.h"
 #include "runtime/disk_reserve.h"
+#include "storage/read_failure.h"
 
 namespace rpstore::storage {
 namespace {
 
 constexpr std::uint64_t kUrgentJobBytes = std::uint64_t{16} << 20;
+// A pass over a large store takes days, and a deleted file's descriptor may be evicted meanwhile.
+constexpr Duration kListingInterval = std::chrono::seconds(10);
 
 Status VerifyTable(const TableLocation& location) {
   const auto contents = TableContents::Load(location, IoMode::kBlocking);
@@ -42,11 +49,25 @@ struct FileStep {
   bool adds_parity = false;
 
   Status Execute() const {
-    return verifier->VerifyUpTo(end_offset, [this](std::uint64_t offset, std::size_t length) {
-      return file->Read(offset, length, IoMode::kBlocking);
+    const auto uncached = file->OpenUncached();
+    if (!uncached) return uncached.error();
+    return verifier->VerifyUpTo(end_offset, [&](std::uint64_t offset, std::size_t length) {
+      return (*uncached)->Read(offset, length).map_error(ToUnreadableDataStatus);
     });
   }
 };
+
+// Returns those of `files` that `directory` may lack.
+SegmentFiles ListMissingFiles(FileSystem& file_system, const std::string& directory,
+                              SegmentFiles files) {
+  if (files.empty()) return files;
+  if (const auto names = file_system.ListDirectory(directory)) {
+    std::erase_if(files, [&names](const auto& file) {
+      return std::ranges::binary_search(*names, file->GetName());
+    });
+  }
+  return files;
+}
 
 }  // namespace
 
@@ -56,16 +77,42 @@ Scrubber::Scrubber(StoreContext& context, PartitionMap& partitions, const Segmen
       partitions_(partitions),
       segments_(segments),
       compactor_(compactor),
-      next_pass_time_(context.runtime().Now() + context.engine().options.scrub_interval) {}
+      next_pass_time_(context.runtime().Now() + context.engine().options.scrub_interval),
+      next_listing_time_(context.runtime().Now() + kListingInterval) {}
 
-void Scrubber::ContinuePass(std::uint64_t budget_bytes) {
+void Scrubber::JobResult::HandleFailure(const SegmentFile& file, const Status& failure,
+                                        const std::atomic<bool>& store_closed) {
+  if (failure.code() == StatusCode::kCorruption) {
+    if (!store_closed && file.Restore().ok()) return restored_damage.push_back(failure);
+    rewritten_file_ids.push_back(file.id());
+  }
+  if (status.code() != StatusCode::kCorruption) status = failure;
+}
+
+void Scrubber::Tick(std::uint64_t budget_bytes) {
   if (running_ || budget_bytes == 0) return;
   const TimePoint now = context_.runtime().Now();
-  if (pending_file_ids_.empty()) {
-    if (now < next_pass_time_) return;
-    for (const auto& file : segments_.files()) pending_file_ids_.insert(file->id());
+  const bool lists_directory = now >= next_listing_time_;
+  if (lists_directory) next_listing_time_ = now + kListingInterval;
+  if (pending_file_ids_.empty() && now >= next_pass_time_) StartPass();
+  if (lists_directory || !pending_file_ids_.empty()) ContinuePass(budget_bytes, lists_directory);
+}
+
+void Scrubber::VerifyFiles(Callback<Status> done) {
+  next_pass_callbacks_.push_back(std::move(done));
+  if (!running_) StartUrgentJob();
+}
+
+void Scrubber::StartPass() {
+  for (const auto& file : segments_.files()) pending_file_ids_.insert(file->id());
+  progress_ = {};
+  pass_status_ = {};
+}
+
+void Scrubber::ContinuePass(std::uint64_t budget_bytes, bool lists_directory) {
+  if (!pending_file_ids_.empty()) {
+    next_pass_time_ = context_.runtime().Now() + context_.engine().options.scrub_interval;
   }
-  next_pass_time_ = now + context_.engine().options.scrub_interval;
   std::vector<FileStep> steps;
   for (const auto& file : segments_.files()) {
     if (budget_bytes == 0) break;
@@ -84,20 +131,33 @@ void Scrubber::ContinuePass(std::uint64_t budget_bytes) {
     steps.back().adds_parity = file->parity_section_bytes() == 0 && segments_.WritesParity();
   }
   if (budget_bytes > 0) pending_file_ids_.clear();  // The remaining files were deleted.
-  if (steps.empty()) return;
   // After an error, the file's next step continues from the offset that its verifier has reached.
-  StartJob([steps = std::move(steps), &file_system = context_.runtime().file_system()] {
+  StartJob([steps = std::move(steps), &file_system = context_.runtime().file_system(),
+            listed_files = lists_directory ? segments_.files() : SegmentFiles(),
+            directory = context_.directory(), closed = segments_.closed()] {
     JobResult result;
+    for (const auto& file : ListMissingFiles(file_system, directory, listed_files)) {
+      const auto opened = file->OpenUncached();
+      if (!opened) result.HandleFailure(*file, opened.error(), *closed);
+    }
     for (const FileStep& step : steps) {
-      const Status status = step.Execute();
-      if (status.ok() ? step.adds_parity && HasSpaceToAddParity(file_system, *step.file)
-                      : status.code() == StatusCode::kCorruption) {
+      if (const Status status = step.Execute(); !status.ok()) {
+        result.HandleFailure(*step.file, status, *closed);
+      } else if (step.adds_parity && HasSpaceToAddParity(file_system, *step.file)) {
         result.rewritten_file_ids.push_back(step.file->id());
       }
-      if (result.status.ok()) result.status = status;
     }
     return result;
   });
+}
+
+void Scrubber::ContinueRequestedPass() {
+  if (pass_callbacks_.empty()) {
+    if (next_pass_callbacks_.empty()) return;
+    pass_callbacks_ = std::exchange(next_pass_callbacks_, {});
+    StartPass();
+  }
+  ContinuePass(kUrgentJobBytes, /*lists_directory=*/false);
 }
 
 void Scrubber::ScrubRange(const KeyRange& range) {
@@ -119,7 +179,7 @@ void Scrubber::StartUrgentJob() {
       bytes += table->location.data_bytes + table->location.index_bytes;
     }
   }
-  if (locations.empty()) return;
+  if (locations.empty()) return ContinueRequestedPass();
   StartJob([locations = std::move(locations)] {
     for (const TableLocation& location : locations) {
       if (Status status = VerifyTable(location); !status.ok()) return JobResult{std::move(status)};
@@ -137,7 +197,21 @@ void Scrubber::StartJob(absl::AnyInvocable<JobResult()> verify) {
     context_.ReportIfCorrupt(result.status);
     context_.runtime().HitProbe(result.status.ok() ? "storage.scrub_passed"
                                                    : "storage.scrub_failed");
-    StartUrgentJob();
+    for (const Status& damage : result.restored_damage) {
+      spdlog::error(
+          "stored data in {} is damaged, and was restored from memory or an open file: {}",
+          context_.directory(), damage.message());
+      context_.engine().corruptions.Increment();
+      context_.engine().restored_damage.CountCorruption(context_.runtime().GetWallTime());
+      context_.runtime().HitProbe("storage.segment_restored");
+      progress_ = {};  // The verifier may have read damaged bytes.
+      if (pass_status_.ok()) pass_status_ = damage.AddContext("a damaged file was restored");
+    }
+    if (pass_status_.ok()) pass_status_ = result.status;
+    if (pending_file_ids_.empty()) {
+      for (Callback<Status>& done : std::exchange(pass_callbacks_, {})) done(pass_status_);
+    }
+    if (!running_) StartUrgentJob();
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -16,7 +17,9 @@
 namespace rpstore::storage {
 
 // Verifies the checksums of one store's files in the background, and reports damage to the
-// context, so that a replica is repaired before a second one fails.
+// context, so that a replica is repaired before a second one fails. It opens each file by its path
+// and bypasses the page cache. It restores a file whose descriptor or cached pages are still
+// intact, since those may be the last copy.
 //
 // It has the compactor rewrite two kinds of file, which bounds those rewrites by the scrub rate:
 // one without parity, unless the disk is nearly full, and a damaged one. The latter succeeds if no
@@ -26,9 +29,12 @@ class Scrubber {
   Scrubber(StoreContext& context, PartitionMap& partitions, const SegmentSet& segments,
            Compactor& compactor);
 
-  // Continues the periodic pass by `budget_bytes`. It verifies whole files, as the recipient of a
-  // snapshot does, since damage in their unreferenced bytes also blocks a rebuild.
-  void ContinuePass(std::uint64_t budget_bytes);
+  // Called once a second. Looks for deleted files, or continues the periodic pass by
+  // `budget_bytes`. The pass verifies whole files, as the recipient of a snapshot does, since
+  // damage in their unreferenced bytes also blocks a rebuild.
+  void Tick(std::uint64_t budget_bytes);
+  // See RecordStore::VerifyFiles.
+  void VerifyFiles(Callback<Status> done);
   // Verifies the tables that overlap `range`, without a rate limit.
   void ScrubRange(const KeyRange& range);
   // Returns for how long the current job has been running, or zero.
@@ -48,11 +54,20 @@ class Scrubber {
   };
 
   struct JobResult {
+    // Restores `file` if `failure` is damage, unless `store_closed` is set.
+    void HandleFailure(const SegmentFile& file, const Status& failure,
+                       const std::atomic<bool>& store_closed);
+
     Status status;
     std::vector<std::uint64_t> rewritten_file_ids;
+    std::vector<Status> restored_damage;
   };
 
+  void StartPass();
+  void ContinuePass(std::uint64_t budget_bytes, bool lists_directory);
+  // Starts the next job that has no rate limit, if any.
   void StartUrgentJob();
+  void ContinueRequestedPass();
   void StartJob(absl::AnyInvocable<JobResult()> verify);
 
   StoreContext& context_;
@@ -62,7 +77,12 @@ class Scrubber {
   std::set<std::uint64_t> pending_file_ids_;  // Of the periodic pass; empty between passes.
   FileProgress progress_;
   TableQueue urgent_queue_;
+  // The callers of VerifyFiles that wait for the current pass, and for the next one.
+  std::vector<Callback<Status>> pass_callbacks_;
+  std::vector<Callback<Status>> next_pass_callbacks_;
+  Status pass_status_;
   TimePoint next_pass_time_;
+  TimePoint next_listing_time_;
   bool running_ = false;
   TimePoint job_start_time_;
 };

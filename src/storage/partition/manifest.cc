@@ -183,7 +183,15 @@ Checkpoint EncodeCheckpoint(const std::vector<PartitionRuns>& partitions) {
 Checkpoint MakeCheckpoint(std::string manifest, SegmentFiles files) {
   Checkpoint checkpoint{.manifest = std::move(manifest)};
   for (const auto& file : files) checkpoint.file_names.push_back(file->GetName());
-  checkpoint.pin = std::make_shared<const SegmentFiles>(std::move(files));
+  const auto pin = std::make_shared<const SegmentFiles>(std::move(files));
+  checkpoint.pin = pin;
+  checkpoint.find_open_file = [weak_pin = std::weak_ptr(pin)](const std::string& name) {
+    const auto pinned_files = weak_pin.lock();
+    if (pinned_files == nullptr) return std::shared_ptr<File>();
+    const auto file = std::ranges::find_if(
+        *pinned_files, [&name](const auto& pinned) { return pinned->path().ends_with(name); });
+    return file == pinned_files->end() ? nullptr : (*file)->FindOpenFile();
+  };
   return checkpoint;
 }
 

@@ -37,7 +37,7 @@ Status SegmentVerifier::VerifyUpTo(std::uint64_t end_offset, ReadFunction read) 
 }
 
 Status VerifySegmentFile(FileSystem& file_system, const std::string& path) {
-  const auto file = file_system.OpenFile(path, OpenMode::kExisting);
+  const auto file = file_system.OpenFile(path, OpenMode::kUncached);
   const auto size = file.and_then([](const auto& opened) { return opened->GetSize(); });
   if (!size) return size.error();
   return VerifySegmentFile(**file, path, *size);

@@ -47,8 +47,8 @@ class SegmentVerifier {
   SegmentChecksum checksum_;
 };
 
-// Verifies a copy of a segment file without its manifest. Returns kCorruption if it is damaged. It
-// blocks.
+// Verifies a copy of a segment file without its manifest, as it is on the disk. Returns kCorruption
+// if it is damaged. It blocks.
 Status VerifySegmentFile(FileSystem& file_system, const std::string& path);
 Status VerifySegmentFile(File& file, const std::string& path, std::uint64_t size_bytes);
 

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "storage/read_failure.h"
+#include "storage/segment/segment_rebuild.h"
 
 namespace rpstore::storage {
 
@@ -56,8 +57,28 @@ void SegmentFile::StartReading(std::uint64_t offset, std::size_t length) const {
 }
 
 Status SegmentFile::VerifySize() const {
-  const auto size =
-      Open(IoMode::kBlocking).and_then([](const auto& file) { return file->GetSize(); });
+  const auto file = Open(IoMode::kBlocking);
+  return file ? CheckSize(**file) : file.error();
+}
+
+Result<std::shared_ptr<File>> SegmentFile::OpenUncached() const {
+  auto file = OpenPath(OpenMode::kUncached);
+  if (!file) return file;
+  if (Status status = CheckSize(**file); !status.ok()) return MakeError(std::move(status));
+  return file;
+}
+
+Status SegmentFile::Restore() const {
+  const auto file = Open(IoMode::kBlocking);
+  if (!file) return file.error();
+  RP_RETURN_IF_ERROR(CheckSize(**file));
+  RP_RETURN_IF_ERROR(RestoreSegmentFile(open_files_->file_system(), path_, **file));
+  open_files_->Erase(this);
+  return VerifySize();  // Opens the new file.
+}
+
+Status SegmentFile::CheckSize(File& file) const {
+  const auto size = file.GetSize();
   if (!size) return size.error();
   if (*size == size_bytes_) return {};
   return MakeStatus(StatusCode::kCorruption, "{} has {} bytes, expected {}", path_, *size,
@@ -74,13 +95,15 @@ void SegmentFile::Remove() const {
 Result<std::shared_ptr<File>> SegmentFile::Open(IoMode mode) const {
   if (std::shared_ptr<File> file = open_files_->Find(this)) return file;
   if (mode == IoMode::kCachedOnly) return MakeError(StatusCode::kUnavailable, "not open");
-  auto file = open_files_->file_system().OpenFile(path_, OpenMode::kReadOnly);
-  if (file) {
-    open_files_->Insert(this, *file);
-  } else if (file.error().code() == StatusCode::kNotFound) {
-    return MakeError(ToUnreadableDataStatus(file.error()));
-  }
+  auto file = OpenPath(OpenMode::kReadOnly);
+  if (file) open_files_->Insert(this, *file);
   return file;
+}
+
+Result<std::shared_ptr<File>> SegmentFile::OpenPath(OpenMode mode) const {
+  auto file = open_files_->file_system().OpenFile(path_, mode);
+  if (file || file.error().code() != StatusCode::kNotFound) return file;
+  return MakeError(ToUnreadableDataStatus(file.error()));
 }
 
 }  // namespace rpstore::storage

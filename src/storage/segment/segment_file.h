@@ -61,6 +61,13 @@ class SegmentFile {
   void StartReading(std::uint64_t offset, std::size_t length) const;
   // Returns kCorruption unless the file exists and has size_bytes() bytes. It blocks.
   Status VerifySize() const;
+  // Opens the path anew, to read what the disk has. Errors are those of VerifySize. It blocks.
+  Result<std::shared_ptr<File>> OpenUncached() const;
+  // Writes the file again if its open descriptor or the page cache still has the contents that the
+  // path has lost. It blocks.
+  Status Restore() const;
+  // Returns nullptr if the file is not open.
+  std::shared_ptr<File> FindOpenFile() const { return open_files_->Find(this); }
   // Closes and deletes the file, and logs a failure. It blocks.
   void Remove() const;
 
@@ -75,6 +82,8 @@ class SegmentFile {
 
  private:
   Result<std::shared_ptr<File>> Open(IoMode mode) const;
+  Result<std::shared_ptr<File>> OpenPath(OpenMode mode) const;
+  Status CheckSize(File& file) const;
 
   const std::shared_ptr<OpenFileCache> open_files_;
   const std::uint64_t id_;

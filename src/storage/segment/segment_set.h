@@ -34,6 +34,8 @@ class SegmentSet {
   std::uint64_t obsolete_bytes() const { return obsolete_bytes_; }
 
   const SegmentFiles& files() const { return files_; }
+  // Set once the store is destroyed. Its directory may then be deleted.
+  std::shared_ptr<const std::atomic<bool>> closed() const { return closed_; }
   std::uint64_t disk_bytes() const { return disk_bytes_; }
   // Compatibility with 0.6.0: it would count a parity section as garbage.
   bool WritesParity() const {

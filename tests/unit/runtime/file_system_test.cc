@@ -36,6 +36,20 @@ TEST_P(RuntimeContractTest, ReadCachedReturnsAllBytesOrUnavailable) {
   EXPECT_FALSE(file.value()->ReadCached(4, 3));
 }
 
+TEST_P(RuntimeContractTest, UncachedFileReadsUnalignedRanges) {
+  FileSystem& files = runtime().file_system();
+  std::string contents;
+  for (int number = 0; contents.size() < 10'000; ++number) contents += std::to_string(number);
+  const std::string path = MakePath("data");
+  ASSERT_TRUE(files.OpenFile(path, OpenMode::kCreateOrTruncate).value()->Write(0, contents).ok());
+  const auto file = files.OpenFile(path, OpenMode::kUncached).value();
+  for (const std::size_t offset : {0, 1, 4095, 4096, 9999}) {
+    EXPECT_EQ(file->Read(offset, 1)->view(), contents.substr(offset, 1));
+    EXPECT_EQ(file->Read(offset, contents.size() - offset)->view(), contents.substr(offset));
+  }
+  EXPECT_EQ(file->Read(1, contents.size()).error().code(), StatusCode::kCorruption);
+}
+
 TEST(PosixFileSystemTest, FileOnTmpfsIsAlwaysCached) {
   const std::string path = "/dev/shm/rpstore-test-" + std::to_string(getpid());
   const auto file = GetPosixFileSystem().OpenFile(path, OpenMode::kCreateOrTruncate).value();

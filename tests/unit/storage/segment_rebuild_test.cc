@@ -69,7 +69,9 @@ class SegmentRebuildTest : public testing::Test {
     return disk_.OpenFile(path_, OpenMode::kReadOnly).value();
   }
   FileSystem& GetFileSystem() { return harness_.machine().runtime().file_system(); }
-  Result<bool> Rebuild() { return RebuildSegmentFile(GetFileSystem(), path_); }
+  Result<bool> Rebuild() {
+    return RebuildSegmentFile(GetFileSystem(), path_, /*open_file=*/nullptr);
+  }
 
   StoreHarness harness_;
   SimulatedDisk& disk_ = harness_.machine().disk();
@@ -126,10 +128,45 @@ TEST_F(SegmentRebuildTest, RebuildsUnreadableSectors) {
   for (const std::uint64_t offset : {std::uint64_t{8192}, (original_.size() / 4096 - 1) * 4096}) {
     BadSectorFile bad_file(file, offset, offset + 8192);
     const auto inode = OpenInode();
-    EXPECT_EQ(RebuildSegmentFile(GetFileSystem(), path_, bad_file), true);
+    const Status damage(StatusCode::kCorruption, "bad sector");
+    EXPECT_TRUE(RebuildFromParity(GetFileSystem(), path_, bad_file, damage).ok());
     EXPECT_NE(OpenInode(), inode);
     EXPECT_TRUE(ReadFile(*OpenInode()) == original_);
   }
+}
+
+TEST_F(SegmentRebuildTest, RestoresADeletedFileFromTheDescriptorOfACheckpoint) {
+  std::optional<Checkpoint> checkpoint;
+  harness_.store().CreateCheckpoint([&](Result<Checkpoint> result) { checkpoint = *result; });
+  ASSERT_TRUE(harness_.world().RunUntil([&] { return checkpoint.has_value(); }));
+  disk_.Remove(path_);
+  const auto open_file = checkpoint->find_open_file(path_.substr(path_.rfind('/') + 1));
+  EXPECT_EQ(RebuildSegmentFile(GetFileSystem(), path_, open_file.get()), true);
+  EXPECT_TRUE(ReadFile(*OpenInode()) == original_);
+}
+
+TEST_F(SegmentRebuildTest, ScrubberRestoresADeletedFileBeforeItsFirstPass) {
+  disk_.Remove(path_);
+  harness_.world().RunFor(StorageOptions().scrub_interval / 2);
+  EXPECT_EQ(harness_.GetCounter("replica_corruptions_total"), 1);
+  EXPECT_EQ(harness_.corruption_count(), 0);
+  ASSERT_TRUE(harness_.Restart().ok());
+  EXPECT_EQ(harness_.ScanRange().value(), records_);
+}
+
+TEST_F(SegmentRebuildTest, VerificationReportsAndRestoresAReplacedFile) {
+  const auto verify_files = [this] {
+    std::optional<Status> result;
+    harness_.store().VerifyFiles([&](const Status& status) { result = status; });
+    EXPECT_TRUE(harness_.world().RunUntil([&] { return result.has_value(); }));
+    return result.value().code();
+  };
+  disk_.Remove(path_);
+  const auto file = GetFileSystem().OpenFile(path_, OpenMode::kCreateOrTruncate).value();
+  ASSERT_TRUE(file->Write(0, std::string(original_.size(), 'x')).ok());
+  EXPECT_EQ(verify_files(), StatusCode::kCorruption);
+  EXPECT_EQ(verify_files(), StatusCode::kOk);
+  EXPECT_TRUE(ReadFile(*OpenInode()) == original_);
 }
 
 TEST(SegmentParityUsageTest, ParityOfSmallFilesIsNoGarbage) {
