@@ -9,6 +9,6 @@ without a replica. Only the output lacked the reason.
 
 **Fix.** The line now says `from a lost group`. The checker is unchanged, and the seed passes at 40d7b59 with this change alone.
 
-**Limit.** An incomplete staged copy can hold some of a lost range's records. They are not kept, since the copy has no bucket bounds and lacks an unknown part of the range.
+**Limit.** An incomplete staged copy can hold some of a lost range's records. They are now [retained](repair-discards-staged-copy.md).
 
 **Test.** `InconsistentOwnershipTest.RepairSaysIfTheSourceOfAStagedCopyIsLost`.

@@ -13,7 +13,7 @@ namespace {
 using nlohmann::json;
 
 std::string FormatPage(const BucketPage& page, const KeyRange& requested_range,
-                       const ClusterReport& cluster) {
+                       const ClusterReport& cluster, bool lists_slot_masks) {
   json result = {{"buckets", json::array()}};
   for (const BucketStats& bucket : page.buckets) {
     json entry = {{"epoch", ToInteger(bucket.descriptor.epoch)},
@@ -22,6 +22,7 @@ std::string FormatPage(const BucketPage& page, const KeyRange& requested_range,
                   {"writes_per_second", std::llround(bucket.writes_per_second)},
                   {"in_handoff", bucket.in_handoff}};
     SetRegionFields(entry, bucket.descriptor.GetRegion());
+    if (lists_slot_masks) entry["slot_mask"] = bucket.descriptor.slots.bits();
     const auto group = cluster.groups.find(bucket.descriptor.group);
     if (group != cluster.groups.end()) entry["replicas"] = group->second.ListAddresses();
     result["buckets"].push_back(std::move(entry));
@@ -41,6 +42,7 @@ void RunBuckets(const InvocationPointer& invocation) {
   const Result<KeyRange> range = GetRangeFields(invocation->arguments);
   if (!range) return invocation->reply(MakeError(range.error()));
   const bool is_continued = invocation->arguments.value("continued", false);
+  const bool lists_slot_masks = invocation->arguments.value("lists_slot_masks", false);
   CollectClusterReport(invocation->context, [=](const ClusterReportPointer& cluster) {
     const ListingSources sources = SelectListingSources(cluster->SelectAllGroups());
     ListBucketPage(invocation->context, sources, *range, max_count, kReportTimeout,
@@ -53,8 +55,8 @@ void RunBuckets(const InvocationPointer& invocation) {
                      });
                      RunOnWorker(
                          invocation->context.runtime, WorkClass::kForeground,
-                         [page = std::move(page), range, cluster] {
-                           return FormatPage(page, *range, *cluster);
+                         [page = std::move(page), range, cluster, lists_slot_masks] {
+                           return FormatPage(page, *range, *cluster, lists_slot_masks);
                          },
                          std::move(invocation->reply));
                    });

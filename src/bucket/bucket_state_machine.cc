@@ -29,6 +29,14 @@ std::vector<BucketStats> MeasureBuckets(const Buckets& buckets, RecordStore& sto
   return stats;
 }
 
+// A source that aborts a handoff keeps its records, and sends its retention with the decision. The
+// aborts of `repair` and of a recovered source lack that, and may discard the last copy.
+bool IsStagedCopyAbandoned(const GroupState& state, const wire::BucketCommand& command) {
+  const wire::HandoffDecision& decision = command.decision();
+  return command.has_decision() && !decision.committed() && !decision.has_retention() &&
+         state.incoming.contains({GroupId{decision.id().source()}, decision.id().attempt()});
+}
+
 }  // namespace
 
 BucketStateMachine::BucketStateMachine(HostContext& host, StateMachineRegistry& registry,
@@ -125,7 +133,8 @@ StateMachine::ApplyResult BucketStateMachine::ApplyControlCommand(LogPosition po
   ApplyContext context{host_.runtime, state_};
   // One copy has the records of all buckets that a repair releases.
   if (command.has_repair_id()) has_repair_copy_ = false;
-  if (command.has_release() && !std::exchange(has_repair_copy_, true)) {
+  if ((command.has_release() && !std::exchange(has_repair_copy_, true)) ||
+      IsStagedCopyAbandoned(state_, command)) {
     replica_.RetainAppliedState(CopyReason::kSuperseded);
   }
   const bool has_expirable_records = (command.has_retention() || command.has_checked_retention()) &&

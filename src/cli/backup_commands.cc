@@ -56,6 +56,8 @@ Status RunBackup(Client& client, const BackupArguments& arguments) {
 struct RestoreArguments {
   std::string target;
   std::optional<std::string> base_directory;
+  std::vector<std::string> fallback_directories;
+  GroupOption group;
   ScanQuery query;
   std::optional<std::string> shard;
   std::optional<std::string> as_of;
@@ -118,6 +120,12 @@ Status ReportMerge(Client& client, const MergeSummary& summary) {
                     "and repeat the command with --overwrite",
                     summary.deferred_count));
   }
+  if (summary.undetermined_count > 0) {
+    remainders.push_back(fmt::format(
+        "{} keys were kept, although the salvaged copy lacks them: `retention` changed after the "
+        "base, or 0.7.0 salvaged the copy, so they may have expired instead of being erased",
+        summary.undetermined_count));
+  }
   for (const KeyRegion& region : summary.skipped_regions) {
     PrintDiagnostic(fmt::format("No base: {}", region.ToString()));
   }
@@ -131,16 +139,43 @@ Status ReportMerge(Client& client, const MergeSummary& summary) {
   return {StatusCode::kAlreadyExists, absl::StrJoin(remainders, ". ")};
 }
 
-Result<VerifiedBackup> OpenBackup(const std::string& directory, const KeyRange& range) {
-  Result<BackupSummary> summary = VerifyBackup(directory);
-  if (!summary) return MakeError(summary.error());
-  if (const std::optional<SalvageOrigin>& origin = summary->salvage_origin) {
-    for (const KeyRegion& region : origin->unreadable_regions) {
-      if (!region.range.Overlaps(range)) continue;
-      PrintDiagnostic(fmt::format("{} lacks the unreadable keys {}", directory, region.ToString()));
-    }
+Result<VerifiedBackup> OpenBackup(const std::string& directory, const KeyRange& range,
+                                  std::vector<std::string> directories = {}) {
+  directories.insert(directories.begin(), directory);
+  std::vector<VerifiedBackup> backups;
+  for (const std::string& path : directories) {
+    Result<BackupSummary> summary = VerifyBackup(path);
+    if (!summary) return MakeError(summary.error());
+    backups.push_back({path, std::move(*summary)});
   }
-  return VerifiedBackup{directory, std::move(*summary)};
+  Result<VerifiedBackup> backup = backups.size() == 1 ? backups.front() : CombineBackups(backups);
+  if (!backup) return backup;
+  for (const KeyRegion& region : ListUnreadableRegions(*backup, range)) {
+    PrintDiagnostic(
+        fmt::format("{} lacks the unreadable keys {}", backup->directory, region.ToString()));
+  }
+  return backup;
+}
+
+Status CheckGroup(const VerifiedBackup& backup, const GroupOption& option) {
+  const Result<GroupId> group = option.Decode();
+  if (!group) return group.error();
+  const std::optional<SalvageOrigin>& origin = backup.summary.salvage_origin;
+  if (*group == GroupId{} || !origin || origin->group == *group) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument, "--group is {:016x}, but {} is of group {:016x}",
+                    ToInteger(*group), backup.directory, ToInteger(origin->group));
+}
+
+Status RunRestoreWithFallbacks(Client& client, const VerifiedBackup& backup,
+                               const RestoreOptions& options) {
+  if (options.first_part > 0) {
+    return {StatusCode::kInvalidArgument, "--from-part does not apply to --fallback"};
+  }
+  const RestoreSummary summary = RestoreWithFallbacks(client, backup, options);
+  const Status status = summary.error.ok()
+                            ? ReportRestore(client, summary)
+                            : summary.error.AddContext("the restore is incomplete; repeat it");
+  return summary.may_have_stored ? MakePartialWriteStatus(status) : status;
 }
 
 Status RunMerge(Client& client, const VerifiedBackup& backup, const std::string& base_directory,
@@ -220,8 +255,10 @@ Status RestorePlainBackup(Client& client, const RestoreArguments& arguments,
   if (!options.slots.IsAll() && arguments.base_directory) {
     return {StatusCode::kInvalidArgument, "--slot-mask cannot be combined with --base"};
   }
-  const Result<VerifiedBackup> backup = OpenBackup(arguments.target, options.range);
+  const Result<VerifiedBackup> backup =
+      OpenBackup(arguments.target, options.range, arguments.fallback_directories);
   if (!backup) return backup.error();
+  RP_RETURN_IF_ERROR(CheckGroup(*backup, arguments.group));
   if (arguments.verify_only) {
     fmt::print("Backup intact: {}\n", DescribeBackup(backup->summary));
     return Status::Ok();
@@ -229,6 +266,7 @@ Status RestorePlainBackup(Client& client, const RestoreArguments& arguments,
   options.report_progress = ProgressPrinter("restored");
   if (arguments.base_directory)
     return RunMerge(client, *backup, *arguments.base_directory, options);
+  if (!backup->fallbacks.empty()) return RunRestoreWithFallbacks(client, *backup, options);
   const Result<RestoreSummary> summary =
       RestoreBackup(client, backup->directory, backup->summary.part_count, options);
   if (!summary) return summary.error();
@@ -244,10 +282,11 @@ Status RunRestore(Client& client, const RestoreArguments& arguments) {
   if (!target->has_chain && !resolved.selection.routes && !arguments.shard && !arguments.as_of) {
     return RestorePlainBackup(client, arguments, resolved.selection);
   }
-  if (arguments.base_directory || arguments.options.first_part > 0) {
-    return {
-        StatusCode::kInvalidArgument,
-        "--base and --from-part apply only to a plain backup, without routes, --shard and --as-of"};
+  if (arguments.base_directory || !arguments.fallback_directories.empty() ||
+      arguments.options.first_part > 0) {
+    return {StatusCode::kInvalidArgument,
+            "--fallback, --base and --from-part apply only to a plain backup, without routes, "
+            "--shard and --as-of"};
   }
   if (!target->has_chain) {  // Names the keys that a salvaged backup lacks.
     const Result<VerifiedBackup> backup = OpenBackup(arguments.target, resolved.selection.range);
@@ -280,6 +319,10 @@ void AddRestoreCommand(Command command) {
   arguments->slot_mask.AddTo(command);
   command.AddOption("--base", &arguments->base_directory,
                     "Restore only how TARGET differs from this salvaged base of a forced recovery");
+  command.AddRepeatedOption(
+      "--fallback", &arguments->fallback_directories,
+      "Another salvaged copy of the group. Each key comes from the newest copy that can read it");
+  arguments->group.AddTo(command, "Refuse a salvaged copy of another group");
   command.AddOption("--from-part", &arguments->options.first_part,
                     "Resume a plain backup's restore at this part");
   command.AddFlag("--overwrite", &arguments->options.overwrite,

@@ -13,6 +13,7 @@
 #include "base/key_range.h"
 #include "cli/connection_flags.h"
 #include "cli/console.h"
+#include "cli/owned_regions.h"
 #include "cli/range_flags.h"
 #include "client/deadline_writes.h"
 #include "client/scan/route_filter.h"
@@ -30,6 +31,7 @@ struct EraseRangeArguments {
   ScanQuery query;
   Base64Bounds base64_bounds;
   SlotMaskOption slot_mask;
+  GroupOption group;
   bool dry_run = false;
   bool yes = false;
   bool skips_count = false;
@@ -152,12 +154,34 @@ Status EraseRegion(Client& client, KeyRegion region) {
   return status->get_future().get();
 }
 
-Status EraseSelectedRanges(Client& client, const ScanOptions& options, SlotMask slots) {
-  const Result<std::vector<KeyRange>> ranges = ListSelectedRanges(client, options);
-  if (!ranges) return ranges.error();
+// Returns the parts of `ranges` in `slots`, and in `group` unless that is zero.
+Result<std::vector<KeyRegion>> SelectRegions(Client& client, const std::vector<KeyRange>& ranges,
+                                             SlotMask slots, GroupId group) {
+  std::vector<KeyRegion> regions;
+  for (const KeyRange& range : ranges) {
+    const KeyRegion region{range, slots};
+    const auto parts = group == GroupId{} || region.empty()
+                           ? Result<std::vector<KeyRegion>>(std::vector{region})
+                           : ListOwnedRegions(client, group, region);
+    if (!parts) return MakeError(parts.error().AddContext("nothing was erased"));
+    if (parts->size() != 1 || !parts->front().Covers(region)) {
+      PrintDiagnostic(fmt::format("Keeping the keys of {} that other groups than {:016x} own",
+                                  region.ToString(), ToInteger(group)));
+    }
+    regions.insert(regions.end(), parts->begin(), parts->end());
+  }
+  return regions;
+}
+
+Status EraseSelectedRanges(Client& client, const ScanOptions& options, SlotMask slots,
+                           GroupId group) {
+  const auto regions = ListSelectedRanges(client, options).and_then([&](const auto& ranges) {
+    return SelectRegions(client, ranges, slots, group);
+  });
+  if (!regions) return regions.error();
   bool has_erased = false;
-  for (const KeyRange& range : *ranges) {
-    const Status status = EraseRegion(client, {range, slots});
+  for (const KeyRegion& region : *regions) {
+    const Status status = EraseRegion(client, region);
     if (!status.ok()) return has_erased ? MakePartialErasureStatus(status) : status;
     has_erased = true;
   }
@@ -175,9 +199,13 @@ Status RunEraseRange(Client& client, EraseRangeArguments arguments) {
   if (!resolved) return resolved.error();
   const Result<SlotMask> slots = arguments.slot_mask.Decode();
   if (!slots) return slots.error();
-  if (!slots->IsAll() && (!arguments.skips_count || resolved->options.require_time)) {
+  const Result<GroupId> group = arguments.group.Decode();
+  if (!group) return group.error();
+  if ((!slots->IsAll() || *group != GroupId{}) &&
+      (!arguments.skips_count || resolved->options.require_time)) {
     return {StatusCode::kInvalidArgument,
-            "--slot-mask requires --no-count, and cannot be combined with --since or --until"};
+            "--slot-mask and --group require --no-count, and cannot be combined with --since or "
+            "--until"};
   }
   if (!resolved->time_range_description.empty()) {
     PrintDiagnostic(fmt::format("Selecting {}", resolved->time_range_description));
@@ -194,7 +222,7 @@ Status RunEraseRange(Client& client, EraseRangeArguments arguments) {
     RP_RETURN_IF_ERROR(ConfirmErasure(*description));
   }
   RP_RETURN_IF_ERROR(options.require_time ? EraseScannedRecords(client, options)
-                                          : EraseSelectedRanges(client, options, *slots));
+                                          : EraseSelectedRanges(client, options, *slots, *group));
   return WriteChangeSummary(fmt::format("Erased {}\n", *description));
 }
 
@@ -204,6 +232,7 @@ const CommandRegistration kRegistration([](Command& root) {
   AddRangeOptions(command, arguments->query);
   arguments->base64_bounds.AddTo(command);
   arguments->slot_mask.AddTo(command);
+  arguments->group.AddTo(command, "Only keys that the group with this id owns now");
   command.AddFlag("--dry-run", &arguments->dry_run, "Describe the records, and erase nothing");
   command.AddFlag("--yes", &arguments->yes, "Do not ask for confirmation on a terminal");
   command.AddFlag("--no-count", &arguments->skips_count,

@@ -47,6 +47,13 @@ Result<SlotMask> SlotMaskOption::Decode() const {
                    "--slot-mask is \"{}\", not a hexadecimal number of 1 to 64 bits", *text_);
 }
 
+Result<GroupId> GroupOption::Decode() const {
+  std::uint64_t id = 0;
+  if (!text_ || (absl::SimpleHexAtoi(*text_, &id) && id != 0)) return GroupId{id};
+  return MakeError(StatusCode::kInvalidArgument, "--group is \"{}\", not a hexadecimal group id",
+                   *text_);
+}
+
 // An argument cannot contain a null byte, and only printable ASCII survives every terminal and
 // shell. A value that starts with '-' may be taken for an option.
 std::string FormatKeyOption(std::string_view name, const std::string& key) {

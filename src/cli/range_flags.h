@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/ids.h"
 #include "base/key_region.h"
 #include "cli/command.h"
 #include "transfer/scan_query.h"
@@ -27,6 +28,19 @@ class SlotMaskOption {
   void AddTo(Command& command);
   // Returns all slots if the option was not given.
   Result<SlotMask> Decode() const;
+
+ private:
+  std::optional<std::string> text_;
+};
+
+// The option --group. The object must outlive parsing.
+class GroupOption {
+ public:
+  void AddTo(Command& command, const std::string& help) {
+    command.AddOption("--group", &text_, help);
+  }
+  // Returns zero if the option was not given.
+  Result<GroupId> Decode() const;
 
  private:
   std::optional<std::string> text_;

@@ -1,6 +1,5 @@
 // The command salvage.
 
-#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
@@ -15,7 +14,7 @@ namespace {
 
 struct SalvageArguments {
   SalvageOptions options;
-  std::string group;
+  GroupOption group;
 };
 
 std::string DescribeCopy(const SalvagedCopy& copy) {
@@ -31,8 +30,16 @@ std::string DescribeCopy(const SalvagedCopy& copy) {
                                          : fmt::format("{} records", copy.summary->record_count));
   for (const KeyRegion& region : origin.regions) text += fmt::format("  {}\n", region.ToString());
   for (const KeyRegion& region : origin.unreadable_regions) {
-    text +=
-        fmt::format("  UNREADABLE {}\n    {}\n", region.ToString(), FormatRegionOptions(region));
+    text += fmt::format("  UNREADABLE {}\n    --group {:016x} {}\n", region.ToString(),
+                        ToInteger(origin.group), FormatRegionOptions(region));
+  }
+  if (copy.unverified_count > 0) {
+    text += fmt::format("  {}/{}: {} inserts of unreadable keys, which may have been refused\n",
+                        copy.name, kUnverifiedDirectoryName, copy.unverified_count);
+  }
+  if (copy.staged_count > 0) {
+    text += fmt::format("  {}/{}: {} entries of ranges that a handoff had copied in part\n",
+                        copy.name, kStagedDirectoryName, copy.staged_count);
   }
   if (!copy.log_status.ok()) {
     text += fmt::format("  LATER WRITES MAY BE MISSING: {}\n", copy.log_status.message());
@@ -42,12 +49,9 @@ std::string DescribeCopy(const SalvagedCopy& copy) {
 
 Status RunSalvage(SalvageArguments arguments) {
   SalvageOptions& options = arguments.options;
-  std::uint64_t group = 0;
-  if (!arguments.group.empty() && (!absl::SimpleHexAtoi(arguments.group, &group) || group == 0)) {
-    return MakeStatus(StatusCode::kInvalidArgument, "--group is \"{}\", not a hexadecimal group id",
-                      arguments.group);
-  }
-  options.group = GroupId{group};
+  const Result<GroupId> group = arguments.group.Decode();
+  if (!group) return group.error();
+  options.group = *group;
   // Replaying a log would repeat the messages of the node that applied it.
   spdlog::set_level(std::max(spdlog::get_level(), spdlog::level::err));
   options.report_running_node = [] {
@@ -82,7 +86,7 @@ const CommandRegistration kRegistration([](Command& root) {
                             "The data directory of a node. It is not modified");
   command.AddRequiredOption("--output", &arguments->options.output_directory,
                             "A new directory, which receives one backup per copy");
-  command.AddOption("--group", &arguments->group, "Read only the copies of the group with this id");
+  arguments->group.AddTo(command, "Read only the copies of the group with this id");
   command.SetAction([arguments] { return RunSalvage(*arguments); });
 });
 

@@ -1,12 +1,16 @@
 #include "salvage/copy_export.h"
 
+#include <map>
+
 #include "base/error.h"
 #include "bucket/state/commands.h"
 #include "bucket/state/recovery_commands.h"
+#include "bucket/state/retention_commands.h"
 #include "bucket/state/state_codec.h"
 #include "bucket/state/stored_regions.h"
 #include "bucket/state/write_applier.h"
 #include "runtime/event_loop.h"
+#include "runtime/posix_file_system.h"
 #include "salvage/readable_store.h"
 
 namespace rpstore::salvage {
@@ -27,6 +31,9 @@ class OfflineReplica final : private bucket::WriteObserver {
     Result<ReadableStore> store = PrepareReadableStore(*store_manifest, state_path, work_directory);
     if (!store) return store.error();
     unreadable_keys_ = std::move(store->unreadable_keys);
+    keys_without_times_ = std::move(store->keys_without_times);
+    erased_keys_ = std::move(store->erased_keys);
+    checkpoint_retention_version_ = state_.retention.setting_version;
     auto opened = AwaitResult<Result<OpenedStore>>([&](auto done) {
       storage_->OpenStore(
           work_directory, store->manifest, [](const Status& /*cause*/) {}, std::move(done));
@@ -34,7 +41,7 @@ class OfflineReplica final : private bucket::WriteObserver {
     if (!opened) return opened.error();
     state_.store = std::move(opened->store);
     state_.store->SetExpiryCutoff(state_.retention.GetCutoff());
-    max_cutoff_ = state_.retention.GetCutoff();
+    max_cutoff_ = bucket::GetHighestCutoff(state_);
     return Status::Ok();
   }
 
@@ -48,24 +55,68 @@ class OfflineReplica final : private bucket::WriteObserver {
     if (!payload) return payload.error();
     // A refused command changes nothing, on every replica.
     std::ignore = bucket::ApplyCommand(context, command, *payload);
-    max_cutoff_ = std::max(max_cutoff_, state_.retention.GetCutoff());
+    max_cutoff_ = std::max(max_cutoff_, bucket::GetHighestCutoff(state_));
     return Status::Ok();
   }
 
   Status WriteBackup(LogPosition position, BackupWriter& writer) {
     SalvageOrigin origin{state_.group, position, bucket::ListCompleteRegions(state_)};
     if (max_cutoff_ != Timestamp::min()) origin.cutoff = max_cutoff_;
+    origin.retention_version = state_.retention.setting_version;
+    origin.checkpoint_retention_version = checkpoint_retention_version_;
+    // The cluster cannot read a block without its commit times either, although this copy can.
+    CoverageSet damaged_keys = unreadable_keys_;
+    for (const KeyRegion& region : keys_without_times_.ListCoveredRegions({KeyRange::All()})) {
+      damaged_keys.Add(region.range, region.slots);
+      for (const KeyRegion& readable : unreadable_keys_.ListGapRegions(region)) {
+        erased_keys_.Add(readable.range, readable.slots);
+      }
+    }
+    origin.erased_regions = erased_keys_.ListCoveredRegions({KeyRange::All()});
     for (const KeyRegion& region : origin.regions) {
       RP_RETURN_IF_ERROR(WriteRegion(region, writer));
-      std::ranges::move(unreadable_keys_.ListCoveredRegions(region),
+      std::ranges::move(damaged_keys.ListCoveredRegions(region),
                         std::back_inserter(origin.unreadable_regions));
     }
     return writer.FinishSalvage(std::move(origin));
   }
 
+  Status WriteUnverifiedInserts(BackupWriter& writer) const {
+    for (const auto& [key, value] : unverified_inserts_) {
+      RP_RETURN_IF_ERROR(writer.AddRecord(key, value));
+    }
+    return Status::Ok();
+  }
+
+  Status WriteStagedRecords(BackupWriter& writer) {
+    CoverageSet staged_keys;
+    for (const auto& [id, handoff] : state_.incoming) {
+      if (!handoff.IsPrepared()) staged_keys.Add(handoff.region.range, handoff.region.slots);
+    }
+    for (const KeyRegion& region : staged_keys.ListCoveredRegions({KeyRange::All()})) {
+      RP_RETURN_IF_ERROR(WriteRegion(region, writer));
+    }
+    return Status::Ok();
+  }
+
  private:
   void OnRecordsChanged(bucket::OwnedBucket& /*bucket*/,
-                        const bucket::MutationView& /*mutation*/) override {}
+                        const bucket::MutationView& mutation) override {
+    const KeyRegion region = mutation.kind == wire::Mutation::ERASE_RANGE
+                                 ? mutation.GetErasedRegion()
+                                 : KeyRegion{KeyRange::ForKey(mutation.key)};
+    auto insert = unverified_inserts_.lower_bound(region.range.low);
+    while (insert != unverified_inserts_.end() && insert->first < region.range.high) {
+      insert = region.slots.Contains(insert->first) ? unverified_inserts_.erase(insert)
+                                                    : std::next(insert);
+    }
+    if (!mutation.IsStoring()) return erased_keys_.Add(region.range, region.slots);
+    if (mutation.kind != wire::Mutation::INSERT || mutation.is_key_absent) return;
+    const KeyRegion key = KeyRegion::ForKey(mutation.key);
+    if (unreadable_keys_.ListGapRegions(key).empty() && !erased_keys_.ListGapRegions(key).empty()) {
+      unverified_inserts_.emplace(mutation.key, mutation.value);
+    }
+  }
   void OnBlocksStored(const bucket::MutationView& /*mutation*/,
                       std::span<const ListedBlock> /*blocks*/) override {}
   void OnKeyLoaded(const Status& status) override {
@@ -102,6 +153,7 @@ class OfflineReplica final : private bucket::WriteObserver {
       const Result<DecodedEntries> decoded = DecodeRuns(read->runs, read->covered);
       if (!decoded) return decoded.error();
       for (const Entry& entry : decoded->entries) {
+        if (unverified_inserts_.contains(entry.key)) continue;
         RP_RETURN_IF_ERROR(writer.AddRecord(entry.key, entry.value));
       }
       unread.low = read->covered.high;
@@ -117,21 +169,58 @@ class OfflineReplica final : private bucket::WriteObserver {
   bucket::WriteApplier write_applier_{loop_, state_, *this};
   std::optional<Status> load_status_;
   CoverageSet unreadable_keys_;
+  CoverageSet keys_without_times_;
+  CoverageSet erased_keys_;
+  // The inserts of unreadable keys, which the cluster has refused if it had the key.
+  std::map<std::string, std::string, std::less<>> unverified_inserts_;
   Timestamp max_cutoff_;
+  std::uint64_t checkpoint_retention_version_ = 0;
 };
 
-}  // namespace
+// Writes a plain backup, unless `add_records` adds none.
+Status WriteSideBackup(const std::string& directory, const BackupSummary& header,
+                       absl::FunctionRef<Status(BackupWriter&)> add_records,
+                       std::uint64_t& record_count) {
+  RP_RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectories(directory));
+  BackupWriter writer(directory, {.summary = header});
+  RP_RETURN_IF_ERROR(add_records(writer));
+  record_count = writer.summary().record_count;
+  return record_count > 0 ? writer.Flush(GetEndKey()) : GetPosixFileSystem().Remove(directory);
+}
 
-Status ExportCopy(const FoundCopy& copy, const std::string& work_directory, BackupWriter& writer) {
-  // Destroying the loop waits for the jobs that write to `work_directory`.
-  const auto loop = EventLoop::Create({});
-  if (!loop) return loop.error();
-  OfflineReplica replica(**loop, copy.group);
+Status ReplayCopy(const FoundCopy& copy, const std::string& work_directory,
+                  OfflineReplica& replica) {
   RP_RETURN_IF_ERROR(replica.Open(copy.stored->manifest, copy.state_path, work_directory));
   for (const raft::Entry& entry : copy.stored->raft_state.entries) {
     RP_RETURN_IF_ERROR(replica.ApplyEntry(entry));
   }
-  return replica.WriteBackup(copy.stored->GetLastPosition(), writer);
+  return Status::Ok();
+}
+
+}  // namespace
+
+Result<BackupSummary> ExportCopy(const FoundCopy& copy, const BackupSummary& header,
+                                 const std::string& directory, const std::string& work_directory,
+                                 SalvagedCopy& result) {
+  // Destroying the loop waits for the jobs that write to `work_directory`.
+  const auto loop = EventLoop::Create({});
+  if (!loop) return MakeError(loop.error());
+  OfflineReplica replica(**loop, copy.group);
+  BackupWriter writer(directory, {.summary = header});
+  const auto write_backups = [&] {
+    RP_RETURN_IF_ERROR(ReplayCopy(copy, work_directory, replica));
+    RP_RETURN_IF_ERROR(replica.WriteBackup(copy.stored->GetLastPosition(), writer));
+    RP_RETURN_IF_ERROR(WriteSideBackup(
+        fmt::format("{}/{}", directory, kUnverifiedDirectoryName), header,
+        [&](BackupWriter& side_writer) { return replica.WriteUnverifiedInserts(side_writer); },
+        result.unverified_count));
+    return WriteSideBackup(
+        fmt::format("{}/{}", directory, kStagedDirectoryName), header,
+        [&](BackupWriter& side_writer) { return replica.WriteStagedRecords(side_writer); },
+        result.staged_count);
+  };
+  if (Status status = write_backups(); !status.ok()) return MakeError(std::move(status));
+  return writer.summary();
 }
 
 }  // namespace rpstore::salvage

@@ -1,6 +1,10 @@
 #include "salvage/copy_reader.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+
 #include <map>
+#include <set>
 
 #include "base/error.h"
 #include "group/recovery.h"
@@ -10,6 +14,8 @@
 
 namespace rpstore::salvage {
 namespace {
+
+constexpr std::string_view kLoopPrefix = "thread-";
 
 // Reads the directory of one event loop.
 class LoopReader {
@@ -24,19 +30,61 @@ class LoopReader {
 
   Status VisitAll() {
     RP_RETURN_IF_ERROR(VisitRetainedCopies());
-    auto groups = replication::ListGroups(file_system_, directory_);
-    if (!groups) {
-      return groups.error().code() == StatusCode::kNotFound ? Status::Ok() : groups.error();
-    }
-    std::erase_if(*groups, [this](GroupId group) { return !selection_.Includes(group); });
-    for (const GroupId group : *groups) RP_RETURN_IF_ERROR(VisitRetainedCheckpoints(group));
-    return selection_.includes_live_replicas ? VisitLiveReplicas(*groups) : Status::Ok();
+    auto listed_paths = FileInventory::ReadListedPaths(file_system_, directory_);
+    if (!listed_paths) RP_RETURN_IF_ERROR(ReportUnlessAbsent("inventory", listed_paths.error()));
+    listed_paths_ = std::move(listed_paths).value_or(std::set<std::string>());
+    const auto present_groups = replication::ListGroups(file_system_, directory_);
+    if (!present_groups) RP_RETURN_IF_ERROR(ReportUnlessAbsent("groups", present_groups.error()));
+    std::set<GroupId> groups = ListInventoryGroups();
+    for (const GroupId group : present_groups.value_or(std::vector<GroupId>()))
+      groups.insert(group);
+    std::erase_if(groups, [this](GroupId group) { return !selection_.Includes(group); });
+    for (const GroupId group : groups) RP_RETURN_IF_ERROR(VisitRetainedCheckpoints(group));
+    RP_RETURN_IF_ERROR(ReportMissingLoops());
+    return selection_.includes_live_replicas ? VisitLiveReplicas(groups) : Status::Ok();
   }
 
  private:
+  // Reports a part of the directory that may hide any number of copies.
+  Status ReportUnreadable(const std::string& name, const Status& cause) const {
+    return visit_({name + name_suffix_, GroupId{}, MakeError(cause)});
+  }
+
+  Status ReportUnlessAbsent(const std::string& name, const Status& cause) const {
+    return cause.code() == StatusCode::kNotFound ? Status::Ok() : ReportUnreadable(name, cause);
+  }
+
+  Status CheckListedFile(const std::string& path) const {
+    const auto file =
+        file_system_.OpenFile(fmt::format("{}/{}", directory_, path), OpenMode::kReadOnly);
+    return file ? Status::Ok() : file.error();
+  }
+
+  std::set<GroupId> ListInventoryGroups() const {
+    std::set<GroupId> groups;
+    for (absl::string_view path : listed_paths_) {
+      std::uint64_t id = 0;
+      if (absl::ConsumePrefix(&path, "groups/") &&
+          absl::SimpleHexAtoi(path.substr(0, path.find('/')), &id)) {
+        groups.insert(GroupId{id});
+      }
+    }
+    return groups;
+  }
+
+  Status ReportMissingLoops() const {
+    for (const std::string& path : listed_paths_) {
+      if (!path.starts_with(kLoopPrefix)) continue;
+      if (const Status status = CheckListedFile(path); !status.ok()) {
+        RP_RETURN_IF_ERROR(ReportUnreadable(GetParentDirectory(path), status));
+      }
+    }
+    return Status::Ok();
+  }
+
   Status VisitRetainedCopies() {
     const auto names = replication::ListCopyNames(file_system_, directory_);
-    if (!names) return names.error();
+    if (!names) return ReportUnreadable("retained", names.error());
     for (const std::string& name : *names) {
       const GroupId group = replication::ParseCopyGroup(name);
       if (!selection_.Includes(group)) continue;
@@ -50,14 +98,14 @@ class LoopReader {
   // Releases up to 0.6.0 retained their copies in the group's directory.
   Status VisitRetainedCheckpoints(GroupId group) {
     const auto paths = replication::ListRetainedCheckpoints(file_system_, GetGroupPath(group));
-    if (!paths) return paths.error();
+    if (!paths) return ReportUnlessAbsent(fmt::format("{:016x}", ToInteger(group)), paths.error());
     for (const std::string& path : *paths) {
       RP_RETURN_IF_ERROR(visit_(ReadCheckpoint(group, path, path.substr(path.rfind('/') + 1))));
     }
     return Status::Ok();
   }
 
-  Status VisitLiveReplicas(const std::vector<GroupId>& groups) {
+  Status VisitLiveReplicas(const std::set<GroupId>& groups) {
     std::vector<FoundCopy> copies;
     std::map<GroupId, WalSequence> sequences;
     for (const GroupId group : groups) {
@@ -80,6 +128,7 @@ class LoopReader {
   Status ReplayWal(const WalContents& wal, FoundCopy& copy) const {
     const WalChain& chain = wal.chains.at(copy.group);
     RP_RETURN_IF_ERROR(replication::ReplayRecords(chain.records, copy.stored->raft_state));
+    RP_RETURN_IF_ERROR(wal.read_error);  // The sector may belong to the newest batch.
     if (chain.damaged || !wal.newest_batch) {
       return MakeStatus(StatusCode::kCorruption, "a file of {}/wal is missing or damaged",
                         directory_);
@@ -89,12 +138,8 @@ class LoopReader {
 
   // Only the inventory shows that the newest file of the WAL is missing.
   Status CheckWalFilesExist() const {
-    for (const std::string& path : FileInventory::ReadListedPaths(file_system_, directory_)
-                                       .value_or(std::set<std::string>())) {
-      if (!path.starts_with("wal/")) continue;
-      const auto file =
-          file_system_.OpenFile(fmt::format("{}/{}", directory_, path), OpenMode::kReadOnly);
-      if (!file) return file.error();
+    for (const std::string& path : listed_paths_) {
+      if (path.starts_with("wal/")) RP_RETURN_IF_ERROR(CheckListedFile(path));
     }
     return Status::Ok();
   }
@@ -115,6 +160,7 @@ class LoopReader {
   const std::string name_suffix_;
   const CopySelection& selection_;
   const std::function<Status(FoundCopy)>& visit_;
+  std::set<std::string> listed_paths_;  // Empty if a release without an inventory wrote the files.
 };
 
 }  // namespace
@@ -125,7 +171,7 @@ Status VisitCopies(const std::string& data_directory, const CopySelection& selec
   if (!names) return names.error();
   RP_RETURN_IF_ERROR(LoopReader(data_directory, "", selection, visit).VisitAll());
   for (const std::string& name : *names) {
-    if (!name.starts_with("thread-")) continue;
+    if (!name.starts_with(kLoopPrefix)) continue;
     RP_RETURN_IF_ERROR(
         LoopReader(fmt::format("{}/{}", data_directory, name), "-" + name, selection, visit)
             .VisitAll());

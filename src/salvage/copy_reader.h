@@ -9,7 +9,7 @@
 namespace rpstore::salvage {
 
 struct FoundCopy {
-  std::string name;  // Unique in the data directory. It starts with the group's id.
+  std::string name;  // Unique in the data directory. It starts with the group's id, if known.
   GroupId group{};
   Result<replication::StoredReplica> stored;  // With all its readable log entries.
   std::string state_path;

@@ -12,11 +12,16 @@ struct ReadableStore {
   std::string manifest;
   // The keys whose records may be missing from it. Those that it has are the newest versions.
   CoverageSet unreadable_keys;
+  // The keys of blocks whose records are intact, but whose commit times are not.
+  CoverageSet keys_without_times;
+  // The keys of `unreadable_keys` that were erased after the damaged blocks were written.
+  CoverageSet erased_keys;
 };
 
 // Fills the empty `work_directory` with the readable part of the store that `manifest` describes in
-// `state_path`. Opening a store deletes and rewrites files, so intact files are symbolic links.
-// Blocks, and modifies nothing in `state_path`.
+// `state_path`. Opening a store deletes and rewrites files, so intact files are symbolic links,
+// or copies. Blocks, and modifies nothing in `state_path`. Only a failure of `work_directory` is
+// kIoError or kDiskFull.
 Result<ReadableStore> PrepareReadableStore(const std::string& manifest,
                                            const std::string& state_path,
                                            const std::string& work_directory);

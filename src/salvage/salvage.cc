@@ -44,19 +44,27 @@ Status CreateOutputDirectory(const SalvageOptions& options) {
                     "--output {} is not empty; choose a new directory", options.output_directory);
 }
 
-Result<BackupSummary> WriteCopyBackup(const salvage::FoundCopy& copy, const BackupSummary& header,
-                                      const std::string& output_directory) {
-  if (!copy.stored) return MakeError(copy.stored.error());
+// Fails only if `output_directory` does.
+Result<SalvagedCopy> WriteCopyBackup(const salvage::FoundCopy& copy, const BackupSummary& header,
+                                     const std::string& output_directory) {
+  if (!copy.stored) return SalvagedCopy{copy.name, MakeError(copy.stored.error())};
   FileSystem& file_system = GetPosixFileSystem();
   const std::string path = fmt::format("{}/{}", output_directory, copy.name);
   const std::string work_directory = path + "/work";
-  BackupWriter writer(path, {.summary = header});
-  Status status = file_system.CreateDirectories(work_directory);
-  if (status.ok()) status = salvage::ExportCopy(copy, work_directory, writer);
-  const bool is_kept = status.ok() && !writer.summary().salvage_origin->regions.empty();
-  const Status removal = file_system.Remove(is_kept ? work_directory : path);
-  if (!status.ok() || !removal.ok()) return MakeError(status.ok() ? removal : status);
-  return writer.summary();
+  SalvagedCopy result{.name = copy.name, .log_status = copy.log_status};
+  Status output_status = file_system.CreateDirectories(work_directory);
+  if (!output_status.ok()) return MakeError(output_status);
+  result.summary = salvage::ExportCopy(copy, header, path, work_directory, result);
+  const bool is_kept = result.summary && (!result.summary->salvage_origin->regions.empty() ||
+                                          result.staged_count > 0);
+  output_status = file_system.Remove(is_kept ? work_directory : path);
+  // A failed read of the copy is kCorruption.
+  if (!result.summary && (result.summary.error().code() == StatusCode::kDiskFull ||
+                          result.summary.error().code() == StatusCode::kIoError)) {
+    output_status = result.summary.error();
+  }
+  if (!output_status.ok()) return MakeError(output_status);
+  return result;
 }
 
 }  // namespace
@@ -78,12 +86,9 @@ Status SalvageDirectory(const SalvageOptions& options) {
   return salvage::VisitCopies(
       options.data_directory, {options.group, /*includes_live_replicas=*/!is_running},
       [&](const salvage::FoundCopy& copy) {
-        const SalvagedCopy result{
-            copy.name, WriteCopyBackup(copy, header, options.output_directory), copy.log_status};
-        if (!result.summary && result.summary.error().code() == StatusCode::kDiskFull) {
-          return result.summary.error();
-        }
-        options.report_copy(result);
+        const Result<SalvagedCopy> result = WriteCopyBackup(copy, header, options.output_directory);
+        if (!result) return result.error().AddContext("cannot write to --output");
+        options.report_copy(*result);
         return Status::Ok();
       });
 }

@@ -7,11 +7,18 @@
 
 namespace rpstore {
 
+// Plain backups inside the directory of a salvaged one, for records that the cluster may never have
+// served: the inserts of unreadable keys, and the records of incomplete incoming handoffs.
+inline constexpr std::string_view kUnverifiedDirectoryName = "unverified";
+inline constexpr std::string_view kStagedDirectoryName = "staged";
+
 struct SalvagedCopy {
   std::string name;  // Of its backup's directory.
-  // After an error there is no backup. Nor is there one if `salvage_origin` has no region.
+  // After an error there is no backup. Nor is there one if the copy has no region and no record.
   Result<BackupSummary> summary;
   Status log_status;  // An error if the copy may have had later log entries.
+  std::uint64_t unverified_count = 0;
+  std::uint64_t staged_count = 0;
 
   bool IsComplete() const {
     return summary && log_status.ok() && summary->salvage_origin->unreadable_regions.empty();
@@ -28,8 +35,9 @@ struct SalvageOptions {
 };
 
 // Writes one backup for each live replica and each retained copy of a data directory of any
-// release. A damaged copy is reported, and does not stop the others. Blocks, needs only read access
-// to the data directory, and keeps a node from starting on it meanwhile.
+// release. A damaged copy is reported, and does not stop the others; a failure of the output does.
+// Blocks, needs only read access to the data directory, and keeps a node from starting on it
+// meanwhile.
 Status SalvageDirectory(const SalvageOptions& options);
 
 }  // namespace rpstore

@@ -48,6 +48,11 @@ void EncodeOrigin(const SalvageOrigin& origin, wire::SalvageOrigin& message) {
   for (const KeyRegion& region : origin.unreadable_regions) {
     ToWire(region, *message.add_unreadable_regions());
   }
+  for (const KeyRegion& region : origin.erased_regions) {
+    ToWire(region, *message.add_erased_regions());
+  }
+  message.set_retention_version(origin.retention_version);
+  message.set_checkpoint_retention_version(origin.checkpoint_retention_version);
   if (origin.cutoff) message.set_cutoff_us(origin.cutoff->time_since_epoch().count());
 }
 
@@ -58,6 +63,13 @@ SalvageOrigin DecodeOrigin(const wire::SalvageOrigin& message) {
   for (const wire::Range& range : message.unreadable_regions()) {
     origin.unreadable_regions.push_back(ParseRegion(range));
   }
+  for (const wire::Range& range : message.erased_regions()) {
+    origin.erased_regions.push_back(ParseRegion(range));
+  }
+  origin.retention_version = message.retention_version();
+  origin.checkpoint_retention_version = message.has_checkpoint_retention_version()
+                                            ? message.checkpoint_retention_version()
+                                            : UINT64_MAX;
   if (message.has_cutoff_us()) {
     origin.cutoff = Timestamp(std::chrono::microseconds(message.cutoff_us()));
   }

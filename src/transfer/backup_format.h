@@ -25,6 +25,12 @@ struct SalvageOrigin {
   std::vector<KeyRegion> unreadable_regions;
   // The highest retention cutoff of the copy. Keys with an earlier time may have expired.
   std::optional<Timestamp> cutoff;
+  // A key of these that the backup lacks was absent, even if it is in `unreadable_regions`. Outside
+  // those, the copy's log has erased it.
+  std::vector<KeyRegion> erased_regions;
+  std::uint64_t retention_version = 0;  // Of the setting `retention` at `position`.
+  // `cutoff` does not reflect the settings before this version. 0.7.0 did not record it.
+  std::uint64_t checkpoint_retention_version = 0;
 };
 
 struct BackupSummary {

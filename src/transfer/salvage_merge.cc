@@ -43,22 +43,33 @@ class RegionSweep {
   std::vector<KeyRegion> open_regions_;
 };
 
-// Decides whether a key that a salvaged backup lacks was erased. Keys come in ascending order.
-class ErasureFilter {
- public:
-  explicit ErasureFilter(const SalvageOrigin& origin)
-      : owned_(origin.regions), unreadable_(origin.unreadable_regions), cutoff_(origin.cutoff) {}
+enum class Absence : std::uint8_t { kNoChange, kErased, kErasedOrExpired };
 
-  bool IsErased(std::string_view key) {
-    if (!owned_.Contains(key) || unreadable_.Contains(key)) return false;
+// Decides why a salvaged backup lacks a key of its base. Keys come in ascending order.
+class AbsenceClassifier {
+ public:
+  AbsenceClassifier(const SalvageOrigin& origin, const SalvageOrigin& base)
+      : owned_(origin.regions),
+        unreadable_(origin.unreadable_regions),
+        erased_(origin.erased_regions),
+        cutoff_(origin.cutoff),
+        knows_every_cutoff_(origin.checkpoint_retention_version <= base.retention_version) {}
+
+  Absence ClassifyKey(std::string_view key) {
+    if (!owned_.Contains(key) || unreadable_.Contains(key)) return Absence::kNoChange;
     const std::optional<DecodedKey> decoded = DecodeKey(key);
-    return !cutoff_ || !decoded || decoded->time >= *cutoff_;
+    if (!decoded) return Absence::kErased;
+    if (cutoff_ && decoded->time < *cutoff_) return Absence::kNoChange;
+    return knows_every_cutoff_ || erased_.Contains(key) ? Absence::kErased
+                                                        : Absence::kErasedOrExpired;
   }
 
  private:
   RegionSweep owned_;
   RegionSweep unreadable_;
+  RegionSweep erased_;
   const std::optional<Timestamp> cutoff_;
+  const bool knows_every_cutoff_;  // Since the base.
 };
 
 // Returns the regions of `salvaged` in `range` that `base` did not own or could not read.
@@ -109,6 +120,9 @@ Result<const SalvageOrigin*> CheckBase(const VerifiedBackup& salvaged, const Ver
                      "{} is of generation {}, but the base {} is of generation {}, so a merge "
                      "could undo later erasures; use a base of generation {}",
                      salvaged.directory, generation, base.directory, base_generation, generation);
+  }
+  for (const VerifiedBackup& fallback : salvaged.fallbacks) {
+    if (auto checked = CheckBase(fallback, base); !checked) return checked;
   }
   return &*origin;
 }
@@ -164,6 +178,10 @@ class ChangeWriter {
     if (!reply && reply.error().code() != StatusCode::kNotFound) return reply.error();
     const auto live_value = reply ? std::optional(std::move(*reply)) : std::nullopt;
     if (live_value == change.salvaged_value) return Status::Ok();
+    if (change.may_have_expired) {
+      ++summary_.undetermined_count;
+      return Status::Ok();
+    }
     if (live_value != change.base_value) {
       return CountRefusal(change.key, {StatusCode::kAlreadyExists, ""});
     }
@@ -208,9 +226,9 @@ Status ListSalvagedChanges(const VerifiedBackup& salvaged, const VerifiedBackup&
                            const std::function<Status(SalvagedChange)>& consume) {
   const Result<const SalvageOrigin*> origin = CheckBase(salvaged, base);
   if (!origin) return origin.error();
-  ErasureFilter erasures(**origin);
+  AbsenceClassifier absences(**origin, *base.summary.salvage_origin);
   RegionSweep without_base(ListRegionsWithoutBase(**origin, *base.summary.salvage_origin, range));
-  BackupReader salvaged_reader(salvaged.directory, 0, salvaged.summary.part_count, range);
+  SalvagedReader salvaged_reader(salvaged, range);
   BackupReader base_reader(base.directory, 0, base.summary.part_count, range);
   Result<const Entry*> next_salvaged = salvaged_reader.ReadRecord();
   Result<const Entry*> next_base = base_reader.ReadRecord();
@@ -222,13 +240,14 @@ Status ListSalvagedChanges(const VerifiedBackup& salvaged, const VerifiedBackup&
       (new_entry->key < old_entry->key ? old_entry : new_entry) = nullptr;
     }
     const std::string_view key = (new_entry != nullptr ? new_entry : old_entry)->key;
+    const Absence absence = new_entry == nullptr ? absences.ClassifyKey(key) : Absence::kNoChange;
     const bool is_changed = new_entry == nullptr
-                                ? erasures.IsErased(key)
+                                ? absence != Absence::kNoChange
                                 : old_entry == nullptr || old_entry->value != new_entry->value;
     if (is_changed) {
       const bool has_base = old_entry != nullptr || !without_base.Contains(key);
-      RP_RETURN_IF_ERROR(
-          consume({std::string(key), CopyValue(old_entry), CopyValue(new_entry), has_base}));
+      RP_RETURN_IF_ERROR(consume({std::string(key), CopyValue(old_entry), CopyValue(new_entry),
+                                  has_base, absence == Absence::kErasedOrExpired}));
     }
     if (new_entry != nullptr) next_salvaged = salvaged_reader.ReadRecord();
     if (old_entry != nullptr) next_base = base_reader.ReadRecord();
@@ -247,6 +266,32 @@ MergeSummary MergeSalvagedBackup(Client& client, const VerifiedBackup& salvaged,
     summary.skipped_regions = ListRegionsWithoutBase(*salvaged.summary.salvage_origin,
                                                      *base.summary.salvage_origin, options.range);
   }
+  return summary;
+}
+
+RestoreSummary RestoreWithFallbacks(Client& client, const VerifiedBackup& salvaged,
+                                    const RestoreOptions& options) {
+  RestoreSummary summary;
+  BulkWriter writer(client, options.overwrite ? Mutation::Kind::kPut : Mutation::Kind::kInsert,
+                    [&summary](std::string_view key, std::uint64_t /*tag*/, const Status& error) {
+                      return summary.CountRefusal(key, error);
+                    });
+  SalvagedReader reader(salvaged, options.range);
+  Status error;
+  while (error.ok()) {
+    const Result<const Entry*> entry = reader.ReadRecord();
+    if (entry && *entry == nullptr) break;
+    if (!entry) {
+      error = entry.error();
+    } else if (options.slots.Contains((*entry)->key)) {
+      error = writer.Add(std::string((*entry)->key), std::string((*entry)->value));
+      options.report_progress(writer.stored_count());
+    }
+  }
+  const Status flush_status = writer.Flush();
+  summary.error = error.ok() ? flush_status : error;
+  summary.stored_count = writer.stored_count();
+  summary.may_have_stored = writer.may_have_stored();
   return summary;
 }
 

@@ -7,16 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "transfer/backup_format.h"
 #include "transfer/restore.h"
+#include "transfer/salvaged_reader.h"
 
 namespace rpstore {
-
-// A backup that VerifyBackup has accepted.
-struct VerifiedBackup {
-  std::string directory;
-  BackupSummary summary;
-};
 
 // A key whose state in the salvaged copy differs from that in the base. No value means absent.
 struct SalvagedChange {
@@ -26,13 +20,16 @@ struct SalvagedChange {
   // False if the base did not own the key or could not read it. The cluster may then have had the
   // record and erased it since, so the change must not be applied.
   bool has_base = true;
+  // The copy lacks the key, but a retention period that it no longer knows may have expired it. So
+  // the change must not be applied.
+  bool may_have_expired = false;
 
   bool operator==(const SalvagedChange&) const = default;
 };
 
 // Passes the changes in `range` to `consume` in key order, until it returns an error. Fails with
-// kInvalidArgument, before any change, unless both backups were salvaged from one generation of
-// one group, and `salvaged` is at least as new as `base`.
+// kInvalidArgument, before any change, unless all backups were salvaged from one generation of
+// one group, and `salvaged` and its fallbacks are at least as new as `base`.
 Status ListSalvagedChanges(const VerifiedBackup& salvaged, const VerifiedBackup& base,
                            const KeyRange& range,
                            const std::function<Status(SalvagedChange)>& consume);
@@ -43,6 +40,7 @@ struct MergeSummary {
   std::uint64_t deferred_count = 0;        // Puts and erasures that need `overwrite`.
   std::uint64_t skipped_count = 0;         // Records without SalvagedChange::has_base.
   std::vector<KeyRegion> skipped_regions;  // Contain those records.
+  std::uint64_t undetermined_count = 0;    // Keys with SalvagedChange::may_have_expired.
 };
 
 // Applies each change to a key that still has its base value, and passes every key that both sides
@@ -51,5 +49,9 @@ struct MergeSummary {
 MergeSummary MergeSalvagedBackup(Client& client, const VerifiedBackup& salvaged,
                                  const VerifiedBackup& base, const RestoreOptions& options,
                                  const std::function<void(std::string_view key)>& report_conflict);
+
+// Stores the records that SalvagedReader returns for `salvaged`. Ignores `options.first_part`.
+RestoreSummary RestoreWithFallbacks(Client& client, const VerifiedBackup& salvaged,
+                                    const RestoreOptions& options);
 
 }  // namespace rpstore

@@ -97,6 +97,21 @@ TEST_F(DiscardedRangeTest, RepairRetainsTheRecordsOfTheSecondOwner) {
   for (const Peer& member : source_.members) ExpectCopyOnceTheDiskRecovers(member, "superseded");
 }
 
+TEST_F(DiscardedRangeTest, RepairRetainsTheRecordsThatALostSourceHasStaged) {
+  StartHandoff(target_);
+  WaitForProbe("handoff.chunk_proposed");
+  lost_nodes_ = source_.members;
+  DestroyLostNodes();
+  ASSERT_NO_FATAL_FAILURE(RemoveLostNodes());
+  world_.RunFor(40s);
+  ASSERT_THAT(client_.Administer("repair", {{"accept_data_loss", true}}).value()["changes"].dump(),
+              testing::HasSubstr("discarded the staged copy"));
+  const SalvagedDisk salvaged(GetMachine(target_.members[0]).disk());
+  EXPECT_TRUE(absl::c_any_of(salvaged.copies(), [](const SalvagedCopy& copy) {
+    return copy.name.find("-superseded-") != std::string::npos && copy.staged_count == 1;
+  }));
+}
+
 // Nodes 3 to 5 replace all members while node 2 is down, store "new", and retire surplus groups.
 // The recovery from node 2 knows none of that.
 class UnknownMembersTest : public testing::Test {

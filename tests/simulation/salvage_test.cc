@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "bucket/bucket_state_machine.h"
 #include "rpstore/key_codec.h"
+#include "simulation/harness/segment_damage.h"
 #include "simulation/salvage_helpers.h"
 #include "simulation/survivor_fixture.h"
 
@@ -84,6 +86,8 @@ TEST_P(ReplayTest, ReportsEveryKeyThatDamageMayHaveChanged) {
     return absl::c_any_of(unreadable,
                           [&](const auto& region) { return region.Contains(entry.first); });
   };
+  // Such as an insert that the cluster has refused.
+  for (const auto& [key, value] : records) EXPECT_EQ(value, expected_records_[key]) << key;
   std::erase_if(records, is_unreadable);
   std::erase_if(expected_records_, is_unreadable);
   EXPECT_EQ(records, expected_records_);
@@ -92,6 +96,41 @@ TEST_P(ReplayTest, ReportsEveryKeyThatDamageMayHaveChanged) {
 TEST_P(ReplayTest, ReportsAMissingFileOfTheWal) {
   GetDisk().Remove(GetDisk().ListFiles(".wal").back());
   EXPECT_FALSE(SalvagedDisk(GetDisk()).copies().at(0).log_status.ok());
+}
+
+TEST_P(ReplayTest, ReportsAMissingGroupDirectory) {
+  const std::string path = GetParentDirectory(GetDisk().ListFiles("/checkpoint").at(0));
+  GetDisk().Remove(path);
+  const SalvagedDisk salvaged(GetDisk());
+  EXPECT_FALSE(salvaged.GetCopy(path.substr(path.rfind('/') + 1)).IsComplete());
+}
+
+TEST(DamagedCommitTimesTest, RangeIsReportedAndKeepsItsRecords) {
+  SimCluster cluster({.settings = {}});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  for (int count = 0; count < 20; ++count) {
+    dynamic_cast<bucket::BucketStateMachine&>(*cluster.FindLeader("key"))
+        .AdvanceClock(
+            [](const Result<CommitTime>& time) { EXPECT_TRUE(time) << time.error().ToString(); });
+    cluster.world().RunFor(100ms + count * count * 1ms);
+    ASSERT_TRUE(client.Put(fmt::format("key{}", count), "value").ok());
+  }
+  cluster.world().RunFor(3min);  // A checkpoint moves the records into segment files.
+  cluster.machine(0).Crash();
+  SimulatedDisk& disk = cluster.machine(0).disk();
+  const std::string path = std::ranges::max(disk.ListFiles(".seg"), {}, [&](const auto& file) {
+    return disk.OpenFile(file, OpenMode::kReadOnly).value()->size();
+  });
+  const DiskImage intact_image = disk.CopyImage();
+  // The blocks come first, and damage in one loses records.
+  for (std::uint64_t offset = 0;; offset += 8) {
+    disk.RestoreImage(intact_image);
+    FlipBitAndItsParity(disk, path, offset);
+    const SalvagedDisk salvaged(disk);
+    ASSERT_FALSE(salvaged.GetCopy("-live").IsComplete()) << offset;
+    if (salvaged.ReadAllRecords().size() == 21) break;
+  }
 }
 
 // The successor has replaced the survivor while that was down, and acknowledged writes. A forced
@@ -294,6 +333,25 @@ TEST_F(CutoffCopyTest, RestoresTheRecordsThatWrongClocksExpired) {
   ASSERT_NO_FATAL_FAILURE(SetRetention(/*accepts_data_loss=*/false));
   RestoreRecords(client_, salvaged);
   EXPECT_THAT(client_.Scan().value().records, SizeIs(records_.size()));
+}
+
+TEST(ExpiredCopyTest, MergeErasesNoKeyThatAFormerPeriodMayHaveExpired) {
+  SimCluster cluster({.settings = {}});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  const auto time = std::chrono::floor<Timestamp::duration>(client.machine().GetWallTime() - 2h);
+  const std::string key = EncodeKey("R1", time, "id").value();
+  ASSERT_TRUE(client.Put(key, "value").ok());
+  cluster.world().RunFor(1s);
+  const SalvagedDisk base(cluster.machine(0).disk());
+  ASSERT_TRUE(client.Administer("config-set", {{"retention", "1h"}, {"accept_data_loss", true}}));
+  ASSERT_TRUE(client.Administer("config-set", {{"retention", "none"}}));
+  cluster.world().RunFor(2min);  // A checkpoint replaces the log entries of both changes.
+  const SalvagedDisk copy(cluster.machine(0).disk());
+  ASSERT_FALSE(copy.ReadRecords("-live").contains(key));
+  ASSERT_TRUE(client.Put(key, "value").ok());  // As in a cluster that has recovered from `base`.
+  MergeRecords(client, copy.GetBackup("-live"), base.GetBackup("-live"));
+  EXPECT_EQ(client.Get(key), "value");
 }
 
 TEST_F(CutoffCopyTest, IsNotRetainedForAPeriodThatExpiresNothing) {

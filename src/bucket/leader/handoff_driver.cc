@@ -263,11 +263,10 @@ void HandoffDriver::SendChunk(wire::HandoffChunk chunk, std::string payload, Ste
   }
   checksum_ = ComputeChecksum(payload, checksum_);
   FillId(*chunk.mutable_id());
-  chunk.mutable_retention()->set_setting_version(context_.state.retention.setting_version);
+  *chunk.mutable_retention() = EncodeRetention(context_.state.retention);
   if (chunk_count_ == 0) {
     ToWire(region_, *chunk.mutable_range());
     chunk.set_cluster_version(ToInteger(context_.state.cluster_version));
-    *chunk.mutable_retention() = EncodeRetention(context_.state.retention);
   }
   chunk.set_index(chunk_count_++);
   chunk.set_checksum(checksum_);

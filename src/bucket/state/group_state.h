@@ -77,6 +77,9 @@ struct GroupState {
   std::map<GroupId, SourceHistory> sources;
   AttemptNumber last_attempt = 0;
   RetentionState retention;
+  // The highest cutoff of a handoff's source that has erased records here under the current
+  // setting. Only salvage reads it, so it does not matter that 0.7.0 drops it.
+  std::uint64_t source_cutoff_us = 0;
   // Entries may use the formats of this version. See leader/version_logger.h.
   ClusterVersion cluster_version = ClusterVersion::kRelease06;
   CommitTime commit_time = 0;  // The group's clock. See change_history.h.

@@ -46,6 +46,7 @@ void ApplyRetention(ApplyContext& context, const RetentionState& retention) {
       SetHandoffPhase(state, attempt, OutgoingHandoff::Phase::kAborted);
       context.runtime.HitProbe("handoff.aborted_by_retention_change");
     }
+    state.source_cutoff_us = 0;
     next.unchecked_cutoff_us = GetUncheckedCutoffUs(state, retention);
     if (next.IsExpirySuspended())
       next.cutoff_us = std::min(next.cutoff_us, state.retention.cutoff_us);
@@ -72,6 +73,14 @@ Status ValidateSourceRetention(const GroupState& state, std::uint64_t setting_ve
           "the source has an older retention setting than the target"};
 }
 
+Status CheckSourceHasJumped(const GroupState& state, const RetentionState& source) {
+  // A source that only lags behind the periodic steps is accepted.
+  RetentionState jumped = state.retention;
+  jumped.cutoff_us = std::min(jumped.cutoff_us, jumped.max_jump_cutoff_us);
+  if (!IsCutoffJump(source, jumped)) return Status::Ok();
+  return {StatusCode::kInvalidArgument, "the source has not applied the target's retention cutoff"};
+}
+
 void AdoptSourceRetention(ApplyContext& context, const RetentionState& source) {
   // A cutoff advances at a limited rate, so a new group starts at its first source's.
   RetentionState adopted = source;
@@ -85,6 +94,12 @@ void EraseExpiredAtSource(GroupState& state, const KeyRegion& region,
                           const RetentionState& source) {
   if (source.cutoff_us <= state.retention.cutoff_us) return;
   state.store->EraseOlderRecords(region, source.GetCutoff());
+  state.source_cutoff_us = std::max(state.source_cutoff_us, source.cutoff_us);
+}
+
+Timestamp GetHighestCutoff(const GroupState& state) {
+  return RetentionState{.cutoff_us = std::max(state.retention.cutoff_us, state.source_cutoff_us)}
+      .GetCutoff();
 }
 
 }  // namespace rpstore::bucket

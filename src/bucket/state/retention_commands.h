@@ -28,10 +28,15 @@ void ApplyRetention(ApplyContext& context, const RetentionState& retention);
 void ApplyCheckedRetention(ApplyContext& context, const RetentionState& retention);
 // Fails if a source with `setting_version` may send records below this group's checked cutoff.
 Status ValidateSourceRetention(const GroupState& state, std::uint64_t setting_version);
+// Fails if this group's cutoff has jumped and that of `source` has not. The records that `source`
+// sends would then expire here before either group has retained a copy of them.
+Status CheckSourceHasJumped(const GroupState& state, const RetentionState& source);
 // Called before the group stages the records of a group whose state is `source`. From then on, no
 // setting older than the source's expires a record here.
 void AdoptSourceRetention(ApplyContext& context, const RetentionState& source);
 // Keeps the staged records of `region` that expired during their handoff from reappearing.
 void EraseExpiredAtSource(GroupState& state, const KeyRegion& region, const RetentionState& source);
+// Returns the time below which the current setting may have erased records of the group.
+Timestamp GetHighestCutoff(const GroupState& state);
 
 }  // namespace rpstore::bucket

@@ -119,6 +119,7 @@ wire::BucketCheckpoint EncodeState(const GroupState& state) {
   checkpoint.set_retention_max_jump_cutoff_us(state.retention.max_jump_cutoff_us);
   checkpoint.set_retention_setting_text(state.retention.setting_text);
   checkpoint.set_retention_unchecked_cutoff_us(state.retention.unchecked_cutoff_us);
+  checkpoint.set_source_cutoff_us(state.source_cutoff_us);
   checkpoint.set_has_owned_keys(state.has_owned_keys);
   checkpoint.set_retired(state.retired);
   checkpoint.set_splits(state.counters.splits);
@@ -160,6 +161,7 @@ Result<std::string> DecodeState(const std::string& manifest, GroupState& state) 
   state.retention = {checkpoint.retention_setting_version(), checkpoint.retention_cutoff_us(),
                      checkpoint.retention_max_jump_cutoff_us(), checkpoint.retention_setting_text(),
                      checkpoint.retention_unchecked_cutoff_us()};
+  state.source_cutoff_us = checkpoint.source_cutoff_us();
   state.has_owned_keys = checkpoint.has_owned_keys();
   state.retired = checkpoint.retired();
   state.counters = {checkpoint.splits(), checkpoint.merges(), checkpoint.handoffs(),

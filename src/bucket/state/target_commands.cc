@@ -137,9 +137,7 @@ Status Prepare(ApplyContext& context, IncomingHandoff& handoff,
   return Status::Ok();
 }
 
-}  // namespace
-
-Status ApplyChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const Slice& payload) {
+Status StageChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const Slice& payload) {
   GroupState& state = context.state;
   const std::pair key(GroupId{chunk.id().source()}, chunk.id().attempt());
   RP_RETURN_IF_ERROR(ValidateSourceRetention(state, chunk.retention().setting_version()));
@@ -167,6 +165,20 @@ Status ApplyChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const 
   ++handoff.chunk_count;
   handoff.checksum = chunk.checksum();
   return Status::Ok();
+}
+
+}  // namespace
+
+Status ApplyChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const Slice& payload) {
+  RP_RETURN_IF_ERROR(StageChunk(context, chunk, payload));
+  const RetentionState source = DecodeRetention(chunk.retention());
+  // Compatibility with 0.7.0: it sends only the setting's version after chunk 0.
+  if (chunk.index() > 0 && source.setting_text.empty() &&
+      source.setting_version == context.state.retention.setting_version) {
+    return Status::Ok();
+  }
+  // The chunk is staged first, as in 0.7.0. The error makes the source abort the handoff.
+  return CheckSourceHasJumped(context.state, source);
 }
 
 Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decision,

@@ -65,6 +65,7 @@ Result<std::vector<WalFile>> OpenWalFiles(FileSystem& file_system, const std::st
     std::from_chars(name.data(), name.data() + name.size(), id, 16);
     if (name != FormatFileName(id)) continue;
     Result<WalFile> file = OpenWalFile(file_system, directory, id, mode);
+    if (!file && mode == OpenMode::kReadOnly) continue;  // Salvage reports it from the inventory.
     if (!file) return MakeError(file.error());
     const Result<std::uint64_t> size = file->handle->GetSize();
     if (!size) return MakeError(size.error());

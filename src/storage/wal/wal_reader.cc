@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/error.h"
+#include "storage/bad_sectors.h"
 
 namespace rpstore {
 namespace {
@@ -41,6 +42,14 @@ WalSequence FindGroupTail(const WalBatch& batch, GroupId group) {
   return 0;
 }
 
+Result<Slice> ReadAroundBadSectors(const WalFile& file, Status& first_error) {
+  BadSectorReader reader(*file.handle);
+  Result<std::string> bytes = reader.Read(0, file.size_bytes);
+  if (!bytes) return MakeError(bytes.error());
+  if (first_error.ok()) first_error = reader.first_error();
+  return Slice(std::move(*bytes));
+}
+
 }  // namespace
 
 Result<WalContents> ReadWal(FileSystem& file_system, const std::string& directory,
@@ -50,7 +59,9 @@ Result<WalContents> ReadWal(FileSystem& file_system, const std::string& director
   WalContents contents;
   std::vector<StoredWalBatch> batches;
   for (WalFile& file : *files) {
-    const Result<Slice> bytes = file.handle->Read(0, file.size_bytes);
+    const Result<Slice> bytes = mode == OpenMode::kReadOnly
+                                    ? ReadAroundBadSectors(file, contents.read_error)
+                                    : file.handle->Read(0, file.size_bytes);
     if (!bytes) return MakeError(bytes.error());
     Result<std::vector<StoredWalBatch>> decoded = DecodeWalBatches(file.id, *bytes);
     if (!decoded) return MakeError(decoded.error().AddContext(file.path));

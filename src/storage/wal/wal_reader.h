@@ -29,10 +29,11 @@ struct WalContents {
   std::map<GroupId, WalChain> chains;
   // The groups with a record in any batch, including the records that checkpoints cover.
   std::set<GroupId> logged_groups;
+  Status read_error;  // Of the first sector that was skipped.
 };
 
 // Reads the WAL in `directory` and returns a chain for each group in `checkpoints`. Blocks, and
-// modifies nothing.
+// modifies nothing. With kReadOnly, which is for salvage, it skips unreadable sectors and files.
 Result<WalContents> ReadWal(FileSystem& file_system, const std::string& directory,
                             const std::map<GroupId, WalSequence>& checkpoints,
                             OpenMode mode = OpenMode::kExisting);

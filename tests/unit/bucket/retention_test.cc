@@ -313,6 +313,18 @@ TEST_F(RetentionTest, TargetThatChecksAPeriodDuringAHandoffRefusesTheRemainingCh
   EXPECT_EQ(VerifyFile(), expected);
 }
 
+TEST_F(RetentionTest, TargetWhoseCutoffHasJumpedRefusesASourceWithoutACutoffCopy) {
+  ASSERT_NO_FATAL_FAILURE(DivideKeySpace());
+  const Records expected = InsertRecords(kSource, MakeKey("R1", 2h), 10);
+  for (BucketNode* node : nodes_) node->transport->SetHandler(MessageType::kGossip, nullptr);
+  PublishRetention(kTarget, "1h");
+  WaitForProbe("bucket.retention_cutoff_applied");
+  EXPECT_THAT(HandOff(kSource, kTarget, {"", "R2"}).message(),
+              testing::HasSubstr("has not applied the target's retention cutoff"));
+  WaitUntilHandoffsSettle();
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
 TEST_F(RetentionTest, LongerCheckedPeriodKeepsExpirySuspended) {
   const Records expected = InsertRecords(kSource, MakeKey("R1", 2h), 10);
   PublishCheckedRetention(kSource, "1h");

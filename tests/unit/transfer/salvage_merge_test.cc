@@ -90,6 +90,8 @@ TEST_F(SalvageMergeTest, ListsTheChangesOfTheModel) {
     const Records salvaged = DrawRecords();
     SalvageOrigin origin{GroupId{7}, {Term{2}, LogIndex{9}}, DrawRegions(6), DrawRegions(1)};
     if (round % 3 == 0) origin.cutoff = GetTime(DrawIndex());
+    origin.erased_regions = DrawRegions(2);
+    origin.checkpoint_retention_version = round % 4 == 1 ? 1 : 0;
     const SalvageOrigin base_origin{GroupId{7}, {}, DrawRegions(6), DrawRegions(1)};
     const KeyRange range = round % 2 == 0 ? KeyRange::All() : DrawRange();
 
@@ -107,6 +109,8 @@ TEST_F(SalvageMergeTest, ListsTheChangesOfTheModel) {
           (!change.salvaged_value && !is_known)) {
         continue;
       }
+      change.may_have_expired = !change.salvaged_value && origin.checkpoint_retention_version > 0 &&
+                                !IsInAnyRegion(origin.erased_regions, key);
       expected.push_back(change);
       if (!change.salvaged_value) ++erasure_count;
       if (!change.has_base) ++without_base_count;
@@ -126,6 +130,45 @@ TEST_F(SalvageMergeTest, ListsTheChangesOfTheModel) {
   EXPECT_GT(without_base_count, 100);
 }
 
+TEST_F(SalvageMergeTest, ReadsEachKeyFromTheNewestCopyThatKnowsIt) {
+  int fallback_count = 0;
+  for (int round = 0; round < 40; ++round) {
+    std::vector<Records> records;
+    std::vector<SalvageOrigin> origins;
+    std::vector<VerifiedBackup> backups;
+    for (const std::uint64_t index : {9, 8, 7}) {
+      SalvageOrigin origin{GroupId{7}, {Term{2}, LogIndex{index}}, DrawRegions(6), DrawRegions(4)};
+      origin.erased_regions = DrawRegions(1);
+      records.push_back(DrawRecords());
+      origins.push_back(origin);
+      backups.push_back(WriteBackup(records.back(), origin));
+    }
+    Records expected = records[0];
+    for (int index = 0; index < kKeyCount; ++index) {
+      const std::string key = MakeKey(index);
+      for (std::size_t copy = 1; copy < 3 && !expected.contains(key); ++copy) {
+        const SalvageOrigin& newer = origins[copy - 1];
+        const bool is_unknown = (copy > 1 && !IsInAnyRegion(newer.regions, key)) ||
+                                (IsInAnyRegion(newer.unreadable_regions, key) &&
+                                 !IsInAnyRegion(newer.erased_regions, key));
+        if (!is_unknown) break;
+        if (!records[copy].contains(key)) continue;
+        expected[key] = records[copy][key];
+        ++fallback_count;
+      }
+    }
+
+    std::ranges::shuffle(backups, random_);
+    SalvagedReader reader(CombineBackups(backups).value(), KeyRange::All());
+    std::vector<Records::value_type> actual;
+    while (const Entry* entry = reader.ReadRecord().value()) {
+      actual.emplace_back(entry->key, entry->value);
+    }
+    ASSERT_THAT(actual, testing::ElementsAreArray(expected)) << "round " << round;
+  }
+  EXPECT_GT(fallback_count, 100);
+}
+
 TEST_F(SalvageMergeTest, RefusesACopyThatDoesNotDescendFromTheBase) {
   const Records records{{"key", "value"}};
   const VerifiedBackup base = WriteBackup({}, SalvageOrigin{GroupId{7}, {Term{2}, LogIndex{9}}});
@@ -139,6 +182,9 @@ TEST_F(SalvageMergeTest, RefusesACopyThatDoesNotDescendFromTheBase) {
       compare(SalvageOrigin{GroupId{7}, {raft::GetNextGenerationTerm(Term{2}), LogIndex{99}}}),
       HasSubstr("use a base of generation 1"));
   EXPECT_THAT(compare(std::nullopt), HasSubstr("rpstore salvage"));
+  VerifiedBackup copy = base;
+  copy.fallbacks = {WriteBackup(records, SalvageOrigin{GroupId{7}, {Term{2}, LogIndex{8}}})};
+  EXPECT_THAT(CompareBackups(copy, base).ToString(), HasSubstr("is older"));
 }
 
 }  // namespace

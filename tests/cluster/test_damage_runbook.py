@@ -1,0 +1,115 @@
+"""Runs the commands that "Damage that no replica can repair" in docs/guide/damage.md prints."""
+
+import json
+import re
+import shlex
+from pathlib import Path
+
+from harness import wait_until
+from record_files import import_records, make_records, scan_records
+
+PAGE_PATH = Path(__file__).parents[2] / "docs/guide/damage.md"
+
+
+def format_runbook_command(name, **placeholders):
+    [line] = re.findall(rf"^ +rpstore ({name} .*)$", PAGE_PATH.read_text(), re.MULTILINE)
+    for placeholder, text in placeholders.items():
+        line = line.replace(placeholder, str(text))
+    return shlex.split(line)
+
+
+def run_until_success(cluster, *arguments):
+    wait_until(lambda: cluster.run_command(*arguments, check=False).returncode == 0, arguments[0])
+
+
+def damage_segments(node, group):
+    """Zeroes the middle three fifths of each large segment file, which exceeds its parity."""
+    for path in node.data_directory.glob(f"groups/{group}/state-*/*.seg"):
+        if (size_bytes := path.stat().st_size) > 20_000:
+            with path.open("r+b") as file:
+                file.seek(size_bytes // 5)
+                file.write(bytes(size_bytes * 3 // 5))
+
+
+def salvage_members(cluster, members, group, directory):
+    """Returns the position, the backup and the lines of options of each copy, newest first."""
+    copies = []
+    for node in members:
+        was_started = node in cluster.get_started_nodes()
+        if was_started:
+            run_until_success(cluster, "config", "get", "--seeds", node.address)
+            node.stop()
+        output = directory / f"salvage{node.index}"
+        listing = cluster.run_command(*format_runbook_command(
+            "salvage", DATA_DIRECTORY=node.data_directory, GROUP=group, OUTPUT=output),
+            check=False).stdout
+        if was_started:
+            node.start()
+        [position] = re.findall(r"-live: .*term (\d+), index (\d+)", listing)
+        copies.append((tuple(map(int, position)), output / f"{group}-live",
+                       re.findall(r"UNREADABLE \[.*\n    (.*)", listing)))
+    return sorted(copies, reverse=True)
+
+
+def erase_and_restore(cluster, copies, option_lines):
+    assert option_lines
+    newest, *others = (str(backup) for _, backup, _ in copies)
+    for options in option_lines:
+        run_until_success(cluster, *format_runbook_command("erase-range", OPTIONS=options))
+        run_until_success(cluster, *format_runbook_command(
+            "restore", NEWEST=newest, OTHER=" --fallback ".join(others), OPTIONS=options))
+
+
+def find_group(cluster, key):
+    return json.loads(cluster.run_command("locate", key, "--json").stdout)["group"]
+
+
+def test_lagging_intact_copy_undoes_no_later_write(cluster, tmp_path):
+    cluster.wait_until_groups_are_founded()
+    records = make_records("R1/", 4000)
+    import_records(cluster, records[::2])
+    run_until_success(cluster, "compact", "--all")  # Flushes the records.
+    group = find_group(cluster, "R1/")
+    *damaged_nodes, lagging_node = cluster.nodes
+    lagging_node.stop()
+    import_records(cluster, records[1::2])
+    cluster.run_command("erase", records.pop(2000)["key"])
+    records[1998]["value"] = "overwritten"
+    cluster.run_command("put", records[1998]["key"], "overwritten")
+    for node in damaged_nodes:
+        node.stop()
+        damage_segments(node, group)
+    for node in damaged_nodes:
+        node.start()
+
+    copies = salvage_members(cluster, cluster.nodes, group, tmp_path)
+    erase_and_restore(cluster, copies, copies[0][2])
+    assert scan_records(cluster, "--timeout", "60s") == records
+
+
+def test_ranges_of_an_outdated_copy_erase_nothing_in_other_groups(start_cluster, tmp_path):
+    cluster = start_cluster(6, init_options=["--placement", "scatter", "--bucket-capacity", "1MiB",
+                                             "--replace-after", "1h"])
+    cluster.wait_until_groups_are_founded()
+    records = make_records("R1/", 4000, value_bytes=200)
+    import_records(cluster, records)
+    run_until_success(cluster, "compact", "--all")
+    group, members = find_group(cluster, "R1/"), cluster.find_replicas("R1/")
+    members[2].stop()
+    damage_segments(members[2], group)
+    cluster.run_command("config", "set", "bucket-capacity", "64KiB", check=False)
+
+    def list_moved_keys():
+        buckets = json.loads(cluster.run_command("buckets", "--json").stdout)
+        return [bucket["low"] for bucket in buckets if bucket["group"] != group and
+                records[1500]["key"] < bucket["low"] < records[2500]["key"]]
+
+    wait_until(list_moved_keys, "a damaged range has moved to another group")
+    cluster.run_command("config", "set", "bucket-capacity", "1MiB", check=False)
+    wait_until(lambda: not any(bucket["in_handoff"] for bucket in json.loads(
+        cluster.run_command("buckets", "--json").stdout)), "the handoffs have ended")
+    copies = salvage_members(cluster, members, group, tmp_path)
+    assert not copies[0][2]
+    # The runbook erases nothing here. An operator may still use the lines of the wrong copy.
+    erase_and_restore(cluster, copies, copies[2][2])
+    assert scan_records(cluster, "--timeout", "60s") == records
