@@ -2,10 +2,10 @@
 
 **Found by** an independent model-run test of 0.7.0.
 
-**Symptom.** The bytes `F4 90 80 80` were stored as 16 characters. With `--encoding windows-1252`, a file with the byte order mark of UTF-8 was stored garbled.
+**Symptom.** The bytes `F4 90 80 80` were stored as 16 characters.
 
-**Cause.** glibc's iconv accepts code points above U+10FFFF, and nothing compared a byte order mark with `--encoding`.
+**Cause.** glibc's iconv accepts code points above U+10FFFF.
 
-**Fix.** Each decoded line passes `IsValidUtf8`. A line that starts with a misdecoded mark stops the import.
+**Fix.** Each decoded line passes `IsValidUtf8`.
 
-**Tests.** `ImportLayoutTest.CodePointBeyondUnicodeIsInvalid` and `ByteOrderMarkContradictsAnotherEncoding`.
+**Tests.** `ImportLayoutTest.CodePointBeyondUnicodeIsInvalid`.

@@ -34,11 +34,12 @@ std::optional<CsvHeader> MatchHeader(std::string_view line,
     std::optional<CsvRow> names =
         CsvParser({delimiter, true}).ParseLine(line).value_or(std::nullopt);
     if (!names) continue;
+    const std::size_t cell_count = names->size();
     names->resize(CountCellsWithoutBlankTail(*names));
     for (std::string& name : *names) name = std::string(TrimCell(name));
     if (std::none_of(required.begin(), required.end(),
                      [&](const std::string& name) { return FindColumns(*names, name).empty(); })) {
-      return CsvHeader{{delimiter, IsPadded(line, delimiter)}, std::move(*names)};
+      return CsvHeader{{delimiter, IsPadded(line, delimiter)}, std::move(*names), 0, cell_count};
     }
   }
   return std::nullopt;

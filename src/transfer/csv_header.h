@@ -14,6 +14,7 @@ struct CsvHeader {
   CsvDialect dialect;
   CsvRow names;                   // Trimmed, without trailing empty ones.
   std::uint64_t line_number = 0;  // Of its first line.
+  std::size_t cell_count = 0;     // With trailing empty ones.
 };
 
 // Reads `lines` through the header, and skips the titles and notes above it. Returns nullopt for a

@@ -1,6 +1,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
@@ -24,6 +25,7 @@ class CsvRecordParser final : public RecordParser {
         accepts_multiline_cells_(options.accepts_multiline_cells),
         delimiter_(header.dialect.delimiter),
         is_header_padded_(header.dialect.trims_spaces),
+        header_cell_count_(header.cell_count),
         parser_(header.dialect),
         mapper_(header.names, mapping, options) {}
 
@@ -47,7 +49,7 @@ class CsvRecordParser final : public RecordParser {
                                      "import the rows from here on separately")));
       }
       if (!mapper_.IsDataRow(**row)) return Status::Ok();
-      return sink(line_number, mapper_.MapRow(std::move(**row)));
+      return sink(line_number, MapRow(std::move(**row)));
     }
     open_lines_.AppendLine(line_number, line);
     if (is_row_open) return Status::Ok();
@@ -87,13 +89,19 @@ class CsvRecordParser final : public RecordParser {
       return sink(line_number, MakeError(MakeEnclosedRowsStatus(last_line_number)));
     }
     const Status text_status = lines_.ValidateLine(lines.text());
-    Result<InputRecord> record =
-        text_status.ok() ? mapper_.MapRow(std::move(row)) : MakeError(text_status);
+    Result<InputRecord> record = text_status.ok() ? MapRow(std::move(row)) : MakeError(text_status);
     if (const Status status = ValidateRecord(record); !status.ok()) {
       record = MakeError(
           status.AddContext(fmt::format("in the row that ends on line {}", last_line_number)));
     }
     return sink(line_number, std::move(record));
+  }
+
+  Result<InputRecord> MapRow(CsvRow row) {
+    const std::size_t surplus_cell_count = row.size() - std::min(row.size(), header_cell_count_);
+    Result<InputRecord> record = mapper_.MapRow(std::move(row));
+    if (record) record->surplus_cell_count = surplus_cell_count;
+    return record;
   }
 
   CsvRow SplitWithoutQuotes(std::string_view line) const {
@@ -127,10 +135,36 @@ class CsvRecordParser final : public RecordParser {
   const bool accepts_multiline_cells_;
   const char delimiter_;
   const bool is_header_padded_;
+  const std::size_t header_cell_count_;
   CsvParser parser_;
   CsvRowMapper mapper_;
   LineBuffer open_lines_;  // CsvParser bounds their size.
 };
+
+// Every row may end in delimiters that the header lacks. If only some do, an unquoted delimiter has
+// shifted their cells, and the last column is empty.
+RecordSink RequireEqualCellCounts(const RecordSink& sink) {
+  struct FirstRow {
+    std::uint64_t line_number = 0;
+    std::size_t surplus_cell_count = 0;
+  };
+  return [&sink, first = std::optional<FirstRow>()](std::uint64_t line_number,
+                                                    Result<InputRecord> record) mutable {
+    if (record && !first) first = {line_number, record->surplus_cell_count};
+    if (record && record->surplus_cell_count > first->surplus_cell_count) {
+      record = MakeError(
+          StatusCode::kInvalidArgument,
+          "the row has more cells than the header and line {}; quote a cell that has the delimiter",
+          first->line_number);
+    } else if (record && record->surplus_cell_count < first->surplus_cell_count) {
+      record = MakeError(MakeAmbiguityStatus(fmt::format(
+          "the rows from line {} on have more cells than the header and this row; if an unquoted "
+          "delimiter has shifted them, erase their records, which --dry-run shows",
+          first->line_number)));
+    }
+    return sink(line_number, std::move(record));
+  };
+}
 
 }  // namespace
 
@@ -145,7 +179,7 @@ Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const Csv
   on_header((*header)->line_number);
   return ParseLinesInParallel(
       lines, [&] { return std::make_unique<CsvRecordParser>(lines, **header, mapping, options); },
-      sink, on_idle);
+      RequireEqualCellCounts(sink), on_idle);
 }
 
 }  // namespace rpstore

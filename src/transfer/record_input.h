@@ -45,6 +45,7 @@ Status MakeAmbiguityStatus(std::string message);
 struct InputRecord {
   std::string key;
   std::string value;
+  std::size_t surplus_cell_count = 0;  // The empty cells of its CSV row beyond those of the header.
 };
 
 // Returns the error of `record`, or kInvalidArgument if its key or value exceeds a limit.

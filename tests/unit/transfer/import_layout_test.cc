@@ -85,6 +85,16 @@ TEST(ImportLayoutTest, ClosedCellWithRowsIsAmbiguous) {
   }
 }
 
+TEST(ImportLayoutTest, EmptySurplusCellsMustBeInEveryRow) {
+  const Preview shifted = PreviewText(kParcelTable + "P2,Oslo, Nord,\nP3,Oslo,\n", kParcelOptions);
+  EXPECT_THAT(shifted.records, ElementsAre(Key("P1"), Key("P3")));
+  EXPECT_EQ(shifted.summary.skipped_count, 1);
+  const std::string table = "parcel,depot\nP1,Oslo,\nP2,,\n";
+  EXPECT_THAT(PreviewText(table, kParcelOptions).records, ElementsAre(Key("P1"), Key("P2")));
+  EXPECT_THAT(PreviewText(table + "P3,Oslo\n", kParcelOptions).error,
+              StartsWith("line 4: the rows from line 2 on have more cells"));
+}
+
 TEST(ImportLayoutTest, ColumnNameCanBeData) {
   EXPECT_THAT(PreviewText(kParcelTable + "P2,depot,lost\nP3,Oslo,parcel\n", kParcelOptions).records,
               ElementsAre(Key("P1"), Key("P2"), Key("P3")));
