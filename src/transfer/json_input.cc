@@ -22,6 +22,12 @@ Result<std::string> GetMember(const JsonObjectParser& object, const std::string&
   if (std::ranges::count(object.GetMembers(), used_name, &JsonMember::name) > 1) {
     return MakeError(StatusCode::kInvalidArgument, "several members are named \"{}\"", used_name);
   }
+  if (const JsonMember* used = member != nullptr ? member : encoded;
+      used != nullptr && used->has_unpaired_surrogate) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "\"{}\" has the escape of an unpaired surrogate, which has no UTF-8 form",
+                     used_name);
+  }
   if (member != nullptr) {
     if (role == MemberRole::kValue || member->type != JsonMember::Type::kOther) return member->text;
     return MakeError(StatusCode::kInvalidArgument, "\"{}\" is not a string or a number", name);

@@ -2,9 +2,11 @@
 
 #include <boost/json/basic_parser_impl.hpp>
 #include <boost/json/src.hpp>
+#include <charconv>
 #include <vector>
 
 #include "base/error.h"
+#include "query/json_members.h"
 #include "transfer/record_output.h"
 
 namespace rpstore {
@@ -66,6 +68,7 @@ class MemberCollector {
       if (member_count++ == members.size()) members.emplace_back();
       GetMember().name = token_;
       GetMember().text.clear();
+      GetMember().has_unpaired_surrogate = false;
     } else {
       AppendJsonString(token_, GetMember().text);
       GetMember().text += ':';
@@ -140,6 +143,35 @@ class MemberCollector {
   std::string token_;
 };
 
+// Returns `json` with U+FFFD for each escape of an unpaired surrogate, which RFC 8259 allows but
+// Boost.JSON refuses.
+std::string ReplaceUnpairedSurrogates(std::string_view json) {
+  constexpr std::string_view kReplacement = "\\ufffd";
+  constexpr unsigned kHighSurrogate = 0xd800;
+  constexpr unsigned kLowSurrogate = 0xdc00;
+  // Returns the code unit of the escape at `offset` without its lowest ten bits, or 0.
+  const auto read_block = [&](std::size_t offset) {
+    const std::string_view escape = json.substr(std::min(offset, json.size()), kReplacement.size());
+    unsigned unit = 0;
+    const bool is_escape =
+        escape.size() == kReplacement.size() && escape.starts_with("\\u") &&
+        std::from_chars(escape.data() + 2, escape.data() + escape.size(), unit, 16).ec ==
+            std::errc();
+    return is_escape ? unit & ~0x3ffU : 0;
+  };
+  std::string text(json);
+  for (std::size_t offset = json.find('\\'); offset != std::string_view::npos;
+       offset = json.find('\\', offset + 2)) {
+    const unsigned block = read_block(offset);
+    if (block == kHighSurrogate && read_block(offset + kReplacement.size()) == kLowSurrogate) {
+      offset += kReplacement.size();
+    } else if (block == kHighSurrogate || block == kLowSurrogate) {
+      text.replace(offset, kReplacement.size(), kReplacement);
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 struct JsonObjectParser::State {
@@ -151,6 +183,24 @@ struct JsonObjectParser::State {
         parser.write_some(/*more=*/false, text.data(), text.size(), error);
     if (!error && parsed_size == text.size()) return std::nullopt;
     return fmt::format("{} at byte {}", error ? error.message() : "extra text", parsed_size + 1);
+  }
+
+  // The same for an object that Boost.JSON has refused for `error`.
+  std::optional<std::string> ParseWithSurrogates(std::string_view text, std::string error) {
+    const std::string replaced = ReplaceUnpairedSurrogates(text);
+    if (replaced == text) return error;
+    if (std::optional<std::string> other_error = FindSyntaxError(replaced)) return other_error;
+    query::JsonMemberReader reader;
+    if (!reader.ReadObject(text) || reader.members().size() != parser.handler().member_count)
+      return error;
+    for (std::size_t index = 0; index < reader.members().size(); ++index) {
+      const query::JsonMember& original = reader.members()[index];
+      if (ReplaceUnpairedSurrogates(original.source) == original.source) continue;
+      JsonMember& member = parser.handler().members[index];
+      member = {std::string(original.name), member.type, std::string(original.source),
+                /*has_unpaired_surrogate=*/true};
+    }
+    return std::nullopt;
   }
 
   boost::json::basic_parser<MemberCollector> parser{{.max_depth = kMaxDepth}};
@@ -166,7 +216,8 @@ Status JsonObjectParser::ParseObject(std::string_view text) {
         StatusCode::kInvalidArgument, "expected one JSON object per line; {}",
         text.starts_with('[') ? "`jq -c '.[]'` converts an array" : "for CSV, pass --format csv");
   }
-  const std::optional<std::string> error = state_->FindSyntaxError(text);
+  std::optional<std::string> error = state_->FindSyntaxError(text);
+  if (error) error = state_->ParseWithSurrogates(text, std::move(*error));
   if (!error) return Status::Ok();
   return MakeStatus(StatusCode::kInvalidArgument, "expected one JSON object per line; {}", *error);
 }
@@ -182,6 +233,8 @@ Status JsonObjectParser::ParseArray(std::string_view text,
     state_->parser.handler().consume_object = nullptr;
   }
   if (!error || !status.ok()) return status;
+  if (ReplaceUnpairedSurrogates(text) != text)
+    *error += "; an escape of an unpaired surrogate has no UTF-8 form, so send it in value_base64";
   return MakeStatus(StatusCode::kInvalidArgument,
                     "expected a JSON array of objects, nested at most {} deep; {}", kMaxDepth,
                     *error);

@@ -16,6 +16,8 @@ struct JsonMember {
   std::string name;
   Type type = Type::kOther;
   std::string text;  // The content of a string, and JSON text for the other types.
+  // The member has no UTF-8 form, so `text` is its source. Only ParseObject accepts that.
+  bool has_unpaired_surrogate = false;
 };
 
 // Splits JSON objects into their top-level members. It builds no document, so it reuses its memory

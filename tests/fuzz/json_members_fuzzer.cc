@@ -13,10 +13,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const rpstore::Status status = expected.ParseObject(text);
   // Only Boost.JSON limits the exponent of a number.
   if (status.message().find("exponent") != std::string::npos) return 0;
-  // Only Boost.JSON refuses an unpaired surrogate, for which it has several messages.
-  const bool may_have_surrogate =
-      text.find("\\ud") != std::string_view::npos || text.find("\\uD") != std::string_view::npos;
-  if (!status.ok() && may_have_surrogate) return 0;
   RP_CHECK(is_object == status.ok());
   if (!is_object) return 0;
   RP_CHECK(reader.members().size() == expected.GetMemberCount());
@@ -25,6 +21,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     RP_CHECK(member.name == expected.GetMembers()[index].name);
     // Boost.JSON rewrites the text of containers.
     RP_CHECK(member.value.type >= rpstore::query::JsonType::kArray ||
+             expected.GetMembers()[index].has_unpaired_surrogate ||
              member.value.text == expected.GetMembers()[index].text);
   }
   return 0;

@@ -36,6 +36,15 @@ TEST(CsvImportTest, WaysOfSavingOneTableAgree) {
   }
 }
 
+TEST(JsonImportTest, UnpairedSurrogateIsRefusedOnlyInADecodedMember) {
+  for (const std::string note : {R"("wet \ud83d")", R"(["\uDE00\ud83d\ude00\\ud83d"])"}) {
+    const std::string line = R"({"key":"\ud83d\ude00","note":)" + note + "}";
+    EXPECT_THAT(PreviewText(line + "\n", kJsonLines).records, ElementsAre(Pair("😀", line)));
+    EXPECT_THAT(PreviewText(R"({"key":"a","value":)" + note + "}\n", kJsonLines).error,
+                HasSubstr("\"value\" has the escape of an unpaired surrogate"));
+  }
+}
+
 TEST(CsvImportTest, HeaderCellMayHaveLineBreaks) {
   const std::string row = "R17,2027-01-08T06:00Z,42,5\n";
   const std::string header = "route,\"Scanned\r\nat\",parcel,\"Weight\n\n(g)\"\n";
