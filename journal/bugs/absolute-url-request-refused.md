@@ -1,4 +1,4 @@
-# absolute-url-request-refused: An HTTP request whose target is an absolute URL gets status 400 (open)
+# absolute-url-request-refused: An HTTP request whose target is an absolute URL got status 400 (fixed)
 
 **Found by:** an independent model-run test of the HTTP API.
 
@@ -7,6 +7,6 @@ RFC 9112, section 3.2.2, requires a server to accept that form. A client sends i
 
 **Cause:** `ParseTarget` parses only the origin form.
 
-**Why it is open:** The target's authority would then replace the `Host` header, so a fix must also pass it to the origin policy. The refusal executes nothing.
+**Fix:** The connection converts an absolute target first. Its authority replaces the `Host` header, so the origin policy checks that.
 
-**Test:** `test_request_target_in_absolute_form_is_served` is the expected failure.
+**Test:** `test_request_target_in_absolute_form_is_served`.

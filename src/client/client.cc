@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <filesystem>
 #include <future>
@@ -65,6 +66,15 @@ class EventLoopThread final : public IoThread {
   WorkerPool consumers_{*loop_, "rpstore-consume", kMaxConsumerThreads, /*nice_increment=*/0};
   std::thread thread_;
 };
+
+// The nodes authorize each part of a batch by itself, and so would store some of its inserts.
+Status AuthorizeBatch(Role role, const std::vector<Mutation>& mutations) {
+  if (HasPermission(role, Permission::kOverwrite)) return Status::Ok();
+  const std::size_t insert_count =
+      std::ranges::count(mutations, Mutation::Kind::kInsert, &Mutation::kind);
+  const bool is_mixed = insert_count > 0 && insert_count < mutations.size();
+  return is_mixed ? CheckPermission(role, Permission::kOverwrite) : Status::Ok();
+}
 
 Status ValidateOptions(const ClientOptions& options) {
   if (const auto normalized = client::NormalizeSeeds(options); !normalized)
@@ -223,6 +233,10 @@ class Client::Implementation final : private client::CallQueue::Receiver {
   void StartCall(std::vector<Mutation> mutations, TimePoint call_time, BootTime caller_deadline,
                  client::CallQueue::Done done) override {
     MakeRoomForCalls();
+    if (const Status status = AuthorizeBatch(loop().GetOwnRole(), mutations); !status.ok()) {
+      io_thread_->write_calls().FinishCall(mutations.size());
+      return CompleteWrite(done, std::vector(mutations.size(), status));
+    }
     GetCore().Write(
         std::move(mutations),
         [this, done = std::move(done)](std::vector<Status> statuses) mutable {
@@ -372,6 +386,8 @@ void DeadlineWrites::WriteAsync(Client& client, client::CallQueue::Mutations mut
   client.implementation_->SubmitWrite(std::move(mutations), std::move(done), deadline);
 }
 
+Role DeadlineWrites::GetRole(Client& client) { return client.implementation_->loop().GetOwnRole(); }
+
 void GeneratedWrites::WriteAsync(Client& client, std::function<std::vector<Mutation>()> generate,
                                  std::function<void(std::vector<Status>)> done) {
   Client::Implementation& implementation = *client.implementation_;
@@ -457,6 +473,19 @@ WorkerPool& ClientWorkers::GetConsumerPool(Client& client) {
   return client.implementation_->consumers();
 }
 
+Result<std::string> ClientWorkers::Administer(Client& client, std::string command,
+                                              std::string arguments_json, Duration queue_time) {
+  Client::Implementation& implementation = *client.implementation_;
+  return implementation.Await<Result<std::string>>([&](auto done) {
+    implementation.Submit(std::move(done),
+                          [&, call_time = implementation.loop().Now() - queue_time](
+                              ClientCore& core, auto completion) {
+                            core.Administer(std::move(command), std::move(arguments_json),
+                                            std::move(completion), call_time);
+                          });
+  });
+}
+
 ScanEnd ClientWorkers::CountValues(Client& client, CountingScan scan,
                                    const std::function<bool(ScanResult)>& consume) {
   return client.implementation_->AwaitStream<ScanEnd>(&ClientCore::CountValues, std::move(scan),
@@ -523,10 +552,7 @@ Result<Location> Client::Locate(std::string key) {
 }
 
 Result<std::string> Client::Administer(std::string command, std::string arguments_json) {
-  return implementation_->Await<Result<std::string>>([&](auto done) {
-    implementation_->SubmitCall(std::move(done), &ClientCore::Administer, std::move(command),
-                                std::move(arguments_json));
-  });
+  return ClientWorkers::Administer(*this, std::move(command), std::move(arguments_json), {});
 }
 
 ClientStats Client::GetStats() {

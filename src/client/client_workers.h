@@ -27,6 +27,9 @@ class ClientWorkers {
 
   static ScanEnd CountValues(Client& client, CountingScan scan,
                              const std::function<bool(ScanResult)>& consume);
+  // Client::Administer for a caller whose timeout began `queue_time` ago.
+  static Result<std::string> Administer(Client& client, std::string command,
+                                        std::string arguments_json, Duration queue_time);
   // Client::ScanStreamAsync for a consumer that is too slow for the I/O thread.
   static void ScanStreamAsync(Client& client, ScanOptions options, StreamCallbacks callbacks);
   // The result shares its jobs between the calling thread and the decode threads. It is valid while

@@ -3,6 +3,7 @@
 #include "base/key_region.h"
 #include "client/call_queue.h"
 #include "rpstore/client.h"
+#include "runtime/role.h"
 
 namespace rpstore {
 
@@ -10,6 +11,8 @@ namespace rpstore {
 // `caller_deadline` of ClientCore::Write, or BootTime::max() for none. Not a public interface.
 class DeadlineWrites {
  public:
+  // Returns the role with which the nodes authorize the client's requests.
+  static Role GetRole(Client& client);
   // `done` takes one status if `mutations` is a single Mutation, and otherwise a vector.
   static void WriteAsync(Client& client, client::CallQueue::Mutations mutations, BootTime deadline,
                          client::CallQueue::Done done);

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "client/client_workers.h"
 #include "http/endpoints.h"
 #include "protocol/json_bytes.h"
 
@@ -13,7 +14,7 @@ namespace {
 
 constexpr std::size_t kBlockingThreadCount = 8;
 
-// The only endpoint that blocks its thread.
+// The only endpoint that blocks its thread. Its timeout includes the wait for one.
 Status InspectCluster(ApiCall& call) {
   const HttpRequest& request = call.request;
   nlohmann::json arguments = nlohmann::json::object();
@@ -21,8 +22,9 @@ Status InspectCluster(ApiCall& call) {
   bool is_continued = false;
   RP_RETURN_IF_ERROR(ParseBoolean(request.parameters, "continued", is_continued));
   if (arguments.contains("continued")) arguments["continued"] = is_continued;
-  const Result<std::string> json =
-      call.client.Administer(request.path.substr(request.path.rfind('/') + 1), arguments.dump());
+  const Result<std::string> json = ClientWorkers::Administer(
+      call.client, request.path.substr(request.path.rfind('/') + 1), arguments.dump(),
+      std::chrono::steady_clock::now() - call.start_time);
   if (!json) return json.error();
   call.respond(MakeJsonResponse(*json));
   return Status::Ok();
@@ -107,7 +109,10 @@ class Api {
         return call.respond(MakeErrorResponse(
             {StatusCode::kUnavailable, "not executed: the caller has closed its connection"}));
       }
-      if (const Status status = handle(call); !status.ok()) call.respond(MakeErrorResponse(status));
+      CatchException(call.respond, /*is_write=*/call.request.method != "GET", [&] {
+        if (const Status status = handle(call); !status.ok())
+          call.respond(MakeErrorResponse(status));
+      });
     };
     if (handle == InspectCluster) return boost::asio::post(blocking_threads_, std::move(run));
     if (is_large) return boost::asio::post(bulk_thread_, std::move(run));

@@ -28,7 +28,9 @@ class ChangesCall {
 
   bool IsLarge() const { return page_.size_bytes() > kMaxInlineBytes; }
 
-  void SendResponse(ChangeEnd end) { respond_(BuildResponse(std::move(end))); }
+  void SendResponse(ChangeEnd end) {
+    CatchException(respond_, /*is_write=*/false, [&] { respond_(BuildResponse(std::move(end))); });
+  }
 
  private:
   bool ReserveMemory(std::size_t size_bytes) {

@@ -49,13 +49,17 @@ class CountingCall {
   }
 
   bool OnBatch(ScanResult batch) {
-    status_ = CountBatch(std::move(batch));
+    status_ = {StatusCode::kUnavailable, ""};  // After an exception.
+    CatchException(respond_, /*is_write=*/false, [&] { status_ = CountBatch(std::move(batch)); });
     return status_.ok();
   }
 
   void OnEnd(const ScanEnd& end) {
     timer_.cancel();
-    HttpResponse response = end.status.ok() ? BuildResponse() : MakeScanErrorResponse(end.status);
+    HttpResponse response;
+    CatchException(respond_, /*is_write=*/false, [&] {
+      response = end.status.ok() ? BuildResponse() : MakeScanErrorResponse(end.status);
+    });
     // Before the server releases the reservation.
     builder_.reset();
     groups_.reset();

@@ -2,6 +2,8 @@
 
 #include <boost/asio/thread_pool.hpp>
 
+#include <chrono>
+
 #include "http/http_message.h"
 #include "rpstore/client.h"
 
@@ -13,6 +15,7 @@ struct ApiCall {
   boost::asio::thread_pool& bulk_thread;  // Runs its tasks in order. Never block it.
   HttpRequest request;
   Responder respond;
+  std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
 };
 
 // Each of these either returns an error, or arranges for one call of `call.respond`.

@@ -7,6 +7,7 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
+#include <boost/url/parse.hpp>
 
 #include "base/error.h"
 #include "http/compressed_body.h"
@@ -25,6 +26,8 @@ using TlsStream = beast::ssl_stream<beast::tcp_stream>;
 
 constexpr std::uint64_t kMaxBodyBytes = std::uint64_t{8} << 20;
 constexpr std::uint32_t kMaxHeaderBytes = 16 << 10;
+// For the request in a `next`, which adds an encoded key and two times to the first page's.
+constexpr std::uint32_t kMaxContinuedHeaderBytes = kMaxHeaderBytes + (4 << 10);
 // A body also exists as mutations, as requests to the replicas, and as their outcomes.
 constexpr std::size_t kMemoryPerBodyByte = 6;
 // A running write or status request outlasts its closed connection. For reads and for writes.
@@ -36,6 +39,8 @@ constexpr std::size_t kTransferStepBytes = 256 << 10;
 constexpr std::chrono::milliseconds kMaxWriteWait{2500};
 // The same if its connection is closed. A caller that only half-closes still awaits the response.
 constexpr std::chrono::milliseconds kMaxClosedWriteWait{250};
+// A read may run this long if its connection is closed: the timeout of the node's client.
+constexpr std::chrono::seconds kMaxClosedReadTime{5};
 // A smaller body fits into one packet.
 constexpr std::size_t kMinCompressedBodyBytes = 1400;
 // A caller this close is in the same data centre, whose links are faster than gzip.
@@ -82,6 +87,22 @@ Status ValidateFraming(const http::request_parser<http::string_body>& parser) {
   if (header.body().empty()) return Status::Ok();
   return MakeStatus(StatusCode::kInvalidArgument, "{} takes no body; put the parameters in the URL",
                     method);
+}
+
+// RFC 9112, section 3.2.2: the authority of an absolute target replaces the header Host.
+Status ConvertToOriginForm(http::request_header<>& header) {
+  if (header.target().starts_with('/')) return Status::Ok();
+  const std::string target = header.target();
+  const auto url = boost::urls::parse_absolute_uri(target);
+  if (!url || url->has_userinfo() || url->encoded_host().empty() ||
+      (url->scheme_id() != boost::urls::scheme::http &&
+       url->scheme_id() != boost::urls::scheme::https)) {
+    return {StatusCode::kInvalidArgument,
+            "the target is not a path or an HTTP URL with percent-encoded parameters"};
+  }
+  header.set(http::field::host, std::string(url->encoded_host_and_port()));
+  header.target((url->encoded_path().empty() ? "/" : "") + std::string(url->encoded_target()));
+  return Status::Ok();
 }
 
 // The dashboard's URLs are relative, so its own must end in a slash.
@@ -185,7 +206,7 @@ class HttpConnection final : public IdleConnection,
     buffer_.shrink_to_fit();
     parser_ = std::make_unique<http::request_parser<http::string_body>>();
     parser_->body_limit(kMaxBodyBytes);
-    parser_->header_limit(kMaxHeaderBytes);
+    parser_->header_limit(kMaxContinuedHeaderBytes);
     beast::get_lowest_layer(stream_).expires_after(kTimeout);
     header_bytes_ = 0;
     ParseHeaderBytes();
@@ -198,7 +219,11 @@ class HttpConnection final : public IdleConnection,
     buffer_.consume(parsed_bytes);
     header_bytes_ += parsed_bytes;
     const bool needs_more = error == http::error::need_more;
-    if (header_bytes_ + (needs_more ? buffer_.size() : 0) > kMaxHeaderBytes)
+    const std::string_view target = parser_->get().target();
+    const bool may_be_continued =
+        target.empty() || target.find("continued=true") != std::string_view::npos;
+    if (header_bytes_ + (needs_more ? buffer_.size() : 0) >
+        (may_be_continued ? kMaxContinuedHeaderBytes : kMaxHeaderBytes))
       return OnHeader(http::error::header_limit);
     if (!needs_more) return OnHeader(error);
     stream_.async_read_some(
@@ -353,15 +378,16 @@ class HttpConnection final : public IdleConnection,
                       wait / std::chrono::milliseconds(1));
   }
 
-  // Sets `flag` once the caller has closed its side, but not before `delay` has passed.
-  void DetectAbandonment(std::shared_ptr<std::atomic<bool>> flag, Duration delay) {
+  // Runs `on_abandoned` once the caller has closed its side, but not before `delay` has passed.
+  void DetectAbandonment(std::function<void()> on_abandoned, Duration delay) {
     abandonment_timer_.expires_after(delay);
     abandonment_timer_.async_wait(
-        [weak_self = this->weak_from_this(), flag = std::move(flag)](beast::error_code error) {
+        [weak_self = this->weak_from_this(),
+         on_abandoned = std::move(on_abandoned)](beast::error_code error) {
           const auto self = weak_self.lock();
           if (error || !self || !self->is_dispatched_) return;
-          *flag = self->is_closed_ || self->GetActivity().has_peer_closed;
-          if (!*flag) self->DetectAbandonment(flag, kMaxClosedWriteWait);
+          if (self->is_closed_ || self->GetActivity().has_peer_closed) return on_abandoned();
+          self->DetectAbandonment(on_abandoned, kMaxClosedWriteWait);
         });
   }
 
@@ -374,7 +400,8 @@ class HttpConnection final : public IdleConnection,
                         .caller = caller_,
                         .memory = memory_,
                         .stop_token = stop_source_.get_token()};
-    Status status = ParseTarget(message.target(), request);
+    Status status = ConvertToOriginForm(message);
+    if (status.ok()) status = ParseTarget(message.target(), request);
     request.path = context_.origin_policy.RemovePathPrefix(request.path);
     if (status.ok()) status = context_.origin_policy.CheckRequest(message, request.path);
     if (status.ok() && is_get && request.path.empty())
@@ -389,31 +416,53 @@ class HttpConnection final : public IdleConnection,
     if (!status.ok()) return SendResponse(MakeErrorResponse(status));
     if (!is_linked()) context_.waiting_connections.push_back(*this);
     is_dispatched_ = true;
-    if (request.body.size() > kMaxInlineBytes) {
+    if (is_get) {
+      DetectAbandonment([source = stop_source_]() mutable { source.request_stop(); },
+                        kMaxClosedReadTime);
+    } else if (request.body.size() > kMaxInlineBytes) {
       request.abandonment_flag = std::make_shared<std::atomic<bool>>();
-      DetectAbandonment(request.abandonment_flag, kMaxWriteWait);
+      DetectAbandonment([flag = request.abandonment_flag] { *flag = true; }, kMaxWriteWait);
     }
-    // The responder's copies share one reference, and its call returns that to this thread. The
-    // connection is thus never destroyed on another.
-    const auto reference =
-        std::make_shared<std::shared_ptr<HttpConnection>>(this->shared_from_this());
-    context_.handler(std::move(request), [reference, is_get, executor = stream_.get_executor()](
-                                             HttpResponse response) {
-      response = ChargeResponse(std::move(response), is_get, *(*reference)->memory_);
-      asio::post(executor,
-                 [self = std::move(*reference), is_get, response = std::move(response)]() mutable {
-                   // A read can wait for minutes. A write has taken effect, so its result stays.
-                   if (self->is_closed_ || (is_get && self->RefuseIfRevoked())) return;
-                   if (!response.memory_demand) return self->SendResponse(std::move(response));
-                   self->WaitForMemory(*response.memory_demand, &HttpConnection::DispatchRequest);
-                 });
-    });
+    const Responder respond = MakeResponder(is_get);
+    CatchException(respond, /*is_write=*/!is_get,
+                   [&] { context_.handler(std::move(request), respond); });
+  }
+
+  Responder MakeResponder(bool is_get) {
+    // The responder's copies share one reference, and its first call returns that to this thread.
+    // The connection is thus never destroyed on another.
+    struct Reference {
+      std::shared_ptr<HttpConnection> connection;
+      std::atomic<bool> is_taken = false;
+    };
+    const auto reference = std::make_shared<Reference>();
+    reference->connection = this->shared_from_this();
+    return [reference, is_get, executor = stream_.get_executor()](HttpResponse response) {
+      if (reference->is_taken.exchange(true)) return;
+      response = ChargeResponse(std::move(response), is_get, *reference->connection->memory_);
+      asio::post(executor, [self = std::move(reference->connection), is_get,
+                            response = std::move(response)]() mutable {
+        self->OnResponse(std::move(response), is_get);
+      });
+    };
+  }
+
+  void OnResponse(HttpResponse response, bool is_get) {
+    // A read can wait for minutes. A write has taken effect, so its result stays.
+    if (is_closed_ || (is_get && RefuseIfRevoked())) return;
+    if (stop_source_.stop_requested() && (response.memory_demand || response.status == 503)) {
+      return SendResponse(MakeErrorResponse(
+          {StatusCode::kUnavailable, "the read was stopped: the caller has closed its side"}));
+    }
+    if (!response.memory_demand) return SendResponse(std::move(response));
+    WaitForMemory(*response.memory_demand, &HttpConnection::DispatchRequest);
   }
 
   void SendResponse(HttpResponse response) {
     unlink();
     is_dispatched_ = false;
     abandonment_timer_.cancel();
+    if (stop_source_.stop_requested()) stop_source_ = {};
     response_ = {};
     response_.result(response.status);
     if (parser_->is_header_done()) response_.version(parser_->get().version());

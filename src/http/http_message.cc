@@ -3,12 +3,14 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <boost/url.hpp>
 #include <boost/url/src.hpp>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/logger.h"
 #include "protocol/json_bytes.h"
 
 namespace rpstore {
@@ -79,12 +81,24 @@ HttpResponse MakeErrorResponse(const Status& status) {
           .body = "{" + FormatStatusMembers(status) + "}\n"};
 }
 
+void CatchException(const Responder& respond, bool is_write, const std::function<void()>& step) {
+  try {
+    step();
+  } catch (const std::exception& error) {
+    GetLogger().error("an HTTP request failed with the exception: {}", error.what());
+    respond(MakeErrorResponse(
+        MakeStatus(is_write ? StatusCode::kOutcomeUnknown : StatusCode::kUnavailable,
+                   "internal error: {}", error.what())));
+  }
+}
+
 Status ParseTarget(const std::string& target, HttpRequest& request) {
   const auto url = boost::urls::parse_origin_form(target);
   if (!url)
     return MakeStatus(StatusCode::kInvalidArgument,
                       "malformed URL ({}); percent-encode its parameters", url.error().message());
   request.path = url->path();
+  request.query = std::string(url->encoded_query());
   boost::urls::encoding_opts form_encoding;
   form_encoding.space_as_plus = true;
   for (const auto& parameter : url->encoded_params()) {
@@ -117,6 +131,16 @@ Status ExtractListParameters(HttpRequest& request, const std::vector<std::string
     request.parameters.erase(name);
   }
   return Status::Ok();
+}
+
+std::string RemoveQueryParameters(const std::string& query, const std::vector<std::string>& names) {
+  std::vector<std::string> parameters = absl::StrSplit(query, '&', absl::SkipEmpty());
+  std::erase_if(parameters, [&](const std::string& parameter) {
+    const std::string encoded_name = parameter.substr(0, parameter.find('='));
+    const std::string name = boost::urls::pct_string_view(encoded_name).decode();
+    return absl::c_linear_search(names, absl::StripSuffix(name, kBase64Suffix));
+  });
+  return absl::StrJoin(parameters, "&");
 }
 
 void AppendQueryParameter(std::string_view name, std::string_view value, std::string& query) {

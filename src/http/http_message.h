@@ -28,11 +28,12 @@ struct HttpRequest {
   // The second and later occurrences of a parameter, which few endpoints accept.
   std::vector<std::pair<std::string, std::string>> repeated_parameters;
   std::map<std::string, std::vector<std::string>> lists;  // The parameters that may be repeated.
+  std::string query;                                      // As received.
   std::string body;
   Caller caller;
   // Covers `body` and its parsed forms. A handler must grow it before it builds a large response.
   std::shared_ptr<MemoryReservation> memory;
-  // Stops once the server has closed the connection, so that no response can be sent.
+  // Stops once the server has closed the connection, or the caller of a long read its side.
   std::stop_token stop_token;
   // Null unless `body` exceeds kMaxInlineBytes. Once it is set, no further mutation may be sent:
   // the caller may have given up, and written the same keys elsewhere.
@@ -56,7 +57,7 @@ struct HttpResponse {
   std::optional<MemoryDemand> memory_demand;  // If set, the other fields are ignored.
 };
 
-// Call it once, on any thread.
+// Any thread may call it. Only the first call has an effect.
 using Responder = std::function<void(HttpResponse)>;
 
 std::optional<std::string> FindField(const Fields& fields, const std::string& name);
@@ -71,11 +72,17 @@ std::string FormatStatusMembers(const Status& status);
 // Returns the response that reports `status`, which is not ok.
 HttpResponse MakeErrorResponse(const Status& status);
 
+// Runs `step` of a request. An exception fails that request, instead of the process.
+void CatchException(const Responder& respond, bool is_write, const std::function<void()>& step);
+
 // Fills the path and parameters of `request` from a request target.
 Status ParseTarget(const std::string& target, HttpRequest& request);
 // Moves each value of the parameters NAME and NAME_base64 to `lists`, for each of `list_names`.
 // Refuses every other repeated parameter.
 Status ExtractListParameters(HttpRequest& request, const std::vector<std::string>& list_names);
+// Returns the query string `query` without the parameters NAME and NAME_base64 of `names`. The
+// others keep their encoding. Requires that ParseTarget has accepted it.
+std::string RemoveQueryParameters(const std::string& query, const std::vector<std::string>& names);
 // Appends "name=value" with percent-encoding, after a '&' unless `query` is empty.
 void AppendQueryParameter(std::string_view name, std::string_view value, std::string& query);
 

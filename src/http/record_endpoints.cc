@@ -40,7 +40,7 @@ Result<Mutation> ParseMutation(std::span<const JsonMember> members) {
   static const std::vector<std::string> kNames = {"operation", "key", "route",
                                                   "time",      "id",  "value"};
   Fields fields;
-  for (const auto& [name, type, text] : members) {
+  for (const auto& [name, type, text, has_unpaired_surrogate] : members) {
     // As on import, a value may be any JSON, and a part of a key may be a number.
     if (type == JsonMember::Type::kOther && (name != "value" || text == "null")) {
       return MakeError(StatusCode::kInvalidArgument, "\"{}\" cannot be {:.40}", name, text);
@@ -64,12 +64,14 @@ Result<Mutation> ParseMutation(std::span<const JsonMember> members) {
   });
 }
 
-// The node's own client executes `mutations` with the role node, so only this check applies.
-Status AuthorizeMutations(const Caller& caller, const std::vector<Mutation>& mutations) {
+// A node's own client has the role node, and a gateway's may have a lesser one than its caller.
+Status AuthorizeMutations(const Caller& caller, Role client_role,
+                          const std::vector<Mutation>& mutations) {
   std::vector<std::string_view> erased_keys;
   for (const Mutation& mutation : mutations) {
     if (mutation.kind != Mutation::Kind::kInsert) {
       RP_RETURN_IF_ERROR(CheckPermission(caller.role, Permission::kOverwrite));
+      RP_RETURN_IF_ERROR(CheckPermission(client_role, Permission::kOverwrite));
     }
     if (mutation.kind == Mutation::Kind::kErase) erased_keys.emplace_back(mutation.key);
   }
@@ -229,7 +231,8 @@ Status WriteRecords(ApiCall& call) {
   });
   RP_RETURN_IF_ERROR(parse_status);
   for (const auto& slice : slices)
-    RP_RETURN_IF_ERROR(AuthorizeMutations(call.request.caller, slice));
+    RP_RETURN_IF_ERROR(
+        AuthorizeMutations(call.request.caller, DeadlineWrites::GetRole(call.client), slice));
   LimitMemoryOfBlockedWrite(call);
   std::make_shared<BatchWrite>(call, std::move(slices), *deadline)->WriteNextSlice();
   return Status::Ok();

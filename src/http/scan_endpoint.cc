@@ -31,7 +31,7 @@ Status ParseOutputOptions(const Fields& fields, ScanParameters& parameters) {
   bool counts_only = false;
   RP_RETURN_IF_ERROR(ParseBoolean(fields, "count", counts_only));
   if (counts_only) parameters.format = ScanFormat::kCount;
-  // Compatibility with 0.6.0: it refuses `continued`, and so cannot answer a page without `next`.
+  // `continued` only raises the limit of the header.
   bool is_continued = false;
   RP_RETURN_IF_ERROR(ParseBoolean(fields, "continued", is_continued));
   const std::string cells = FindField(fields, "cells").value_or("typed");
@@ -81,10 +81,12 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   }
 
  private:
-  template <typename Task>
-  void RunFormattingTask(Task task) {
-    if (record_bytes_ <= kMaxInlineBytes) return task();
-    boost::asio::post(bulk_thread_, std::move(task));
+  void RunFormattingTask(std::function<void()> task) {
+    auto run = [self = shared_from_this(), task = std::move(task)] {
+      CatchException(self->respond_, /*is_write=*/false, task);
+    };
+    if (record_bytes_ <= kMaxInlineBytes) return run();
+    boost::asio::post(bulk_thread_, std::move(run));
   }
 
   Status QueueBatch(ScanResult batch) {

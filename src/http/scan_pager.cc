@@ -7,20 +7,17 @@ namespace rpstore {
 
 ScanPager::ScanPager(const HttpRequest& request, const ScanOptions& options)
     : reverse_(options.reverse), missing_count_(options.limit.value_or(UINT64_MAX)) {
-  Fields fields = request.parameters;
-  fields.erase(reverse_ ? "to" : "from");
-  // A node of 0.6.0 refuses this parameter. Its page would lack `next`, as the last one does.
-  fields["continued"] = "true";
-  if (options.routes) {
-    // "2h ago" and "06:00" would mean other times in a later request.
-    const auto& [routes, since, until] = *options.routes;
-    if (since) fields["since"] = FormatTimestamp(*since, absl::UTCTimeZone());
-    if (until) fields["until"] = FormatTimestamp(*until, absl::UTCTimeZone());
-  }
-  for (const auto& [name, values] : request.lists) {
-    for (const std::string& value : values) AppendQueryParameter(name, value, fixed_query_);
-  }
-  for (const auto& [name, value] : fields) AppendQueryParameter(name, value, fixed_query_);
+  // Another encoding of the parameters could exceed the limit of a header.
+  fixed_query_ = RemoveQueryParameters(request.query,
+                                       {reverse_ ? "to" : "from", "continued", "since", "until"});
+  AppendQueryParameter("continued", "true", fixed_query_);
+  if (!options.routes) return;
+  // "2h ago" and "06:00" would mean other times in a later request.
+  const auto& [routes, since, until] = *options.routes;
+  if (since)
+    AppendQueryParameter("since", FormatTimestamp(*since, absl::UTCTimeZone()), fixed_query_);
+  if (until)
+    AppendQueryParameter("until", FormatTimestamp(*until, absl::UTCTimeZone()), fixed_query_);
 }
 
 void ScanPager::AddBatch(const ScanResult& batch) {

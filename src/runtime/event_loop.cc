@@ -41,7 +41,8 @@ class AsioEventLoop final : public EventLoop {
  public:
   AsioEventLoop(const EventLoopOptions& options, std::shared_ptr<const TlsContext> tls,
                 std::shared_ptr<TcpNetwork::Group> group)
-      : reactor_(options.busy_poll_interval),
+      : role_(tls ? tls->role() : Role::kNode),
+        reactor_(options.busy_poll_interval),
         reply_writer_(*this, reactor_, options.offload_replies),
         network_(reactor_, std::move(tls), reply_writer_, handshakes_, load_meter_,
                  options.max_incomplete_frame_bytes, std::move(group)),
@@ -59,6 +60,8 @@ class AsioEventLoop final : public EventLoop {
     network_.StopResolver();
     reactor_.DiscardTasks();
   }
+
+  Role GetOwnRole() const override { return role_; }
 
   void Run() override {
     AllocationCache allocation_cache;
@@ -137,6 +140,7 @@ class AsioEventLoop final : public EventLoop {
   }
 
   const bool logs_probes_ = GetLogger().should_log(spdlog::level::trace);
+  const Role role_;
   Reactor reactor_;
   std::mt19937_64 random_ = CreateSeededGenerator();
   LoadMeter load_meter_{std::chrono::steady_clock::now(),

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/role.h"
 #include "runtime/runtime.h"
 
 namespace rpstore {
@@ -38,6 +39,9 @@ class EventLoop : public Runtime {
   // "HOST:PORT/N". All must have stopped before any is destroyed.
   static Result<std::vector<std::unique_ptr<EventLoop>>> CreateGroup(
       const EventLoopOptions& options, std::size_t loop_count);
+
+  // Returns the role in this side's certificate, or kNode without TLS. Thread-safe.
+  virtual Role GetOwnRole() const = 0;
 
   // Runs the loop on the calling thread until Stop. It may be called again afterwards.
   virtual void Run() = 0;

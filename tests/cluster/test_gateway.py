@@ -120,7 +120,8 @@ def test_request_needs_the_role_of_both_caller_and_gateway(start_cluster, tmp_pa
                     expected = 200 if granted_index >= roles.index(required_role) else 403
                     assert send_request(gateway, *request, context=context).status == expected
                 batch = json.dumps([{"operation": "put", "key": role + gateway_role, "value": 1}])
-                send_request(gateway, "/v1/records", "POST", batch, context=context)
+                assert send_request(gateway, "/v1/records", "POST", batch, context=context
+                                    ).status == (200 if granted_index >= 2 else 403)
                 stored = send_request(gateway, f"/v1/record?key={role}{gateway_role}",
                                       context=context)
                 assert stored.status == (200 if granted_index >= roles.index("writer") else 404)

@@ -12,7 +12,6 @@ from urllib.parse import urlencode
 import pytest
 
 from harness import wait_until
-from known_bugs import known_bug
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -196,8 +195,24 @@ def test_request_target_in_absolute_form_is_served(node):
     key = {"key": "absolute-form"}
     assert send_request(node, "PUT", "/v1/record", key, "value")[0] == 200
     response = send_request(node, "GET", f"http://{node.http_address}/v1/record", key)
-    with known_bug("absolute-url-request-refused"):
-        assert response == (200, key | {"value": "value"})
+    assert response == (200, key | {"value": "value"})
+    assert send_request(node, "GET", "http://other.example/v1/record", key,
+                        headers={"Host": node.http_address})[0] == 403
+    assert send_request(node, "GET", "ftp://localhost/v1/record", key)[0] == 400
+
+
+def test_next_of_the_largest_request_is_accepted(node):
+    keys = [b"long/" + bytes([0xf0 + index]) * 1019 for index in range(3)]
+    for key in keys:
+        send_request(node, "PUT", "/v1/record", {"key": key}, "value")
+    query = "prefix=long/&limit=1&where=value!%3D" + "x+" * 8000
+    for key in keys:
+        connection = HTTPConnection(node.http_address, timeout=60)
+        connection.request("GET", "/v1/records?" + query)
+        page = json.load(connection.getresponse())
+        connection.close()
+        assert base64.b64decode(page["records"][0]["key_base64"]) == key
+        query = page["next"]
 
 
 def test_scan_returns_csv_columns_or_a_count(node):

@@ -55,6 +55,15 @@ def test_writes_of_disconnected_clients_do_not_block_health_checks(start_cluster
     assert get_status_or_error(node, "GET", "/healthz") == 200
 
 
+def test_read_stops_once_its_caller_has_closed_its_side(start_cluster):
+    node, *other_nodes = start_cluster(http=True).nodes
+    for other_node in other_nodes:
+        other_node.kill()
+    with open_request(node, "GET /v1/records?where=a%3D1&timeout=5m") as connection:
+        connection.shutdown(socket.SHUT_WR)
+        assert b"the caller has closed its side" in connection.makefile("rb").read()
+
+
 def test_half_closed_writer_outlasts_idle_connections(start_cluster):
     node, *other_nodes = start_cluster(http=True, server_wrapper=["prlimit", "--nofile=512"]).nodes
     for other_node in other_nodes:

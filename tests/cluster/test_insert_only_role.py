@@ -120,3 +120,11 @@ def test_resumed_session_stays_insert_only(tls_cluster, certificates):
 
     initial_count = count_resumed_handshakes()
     wait_until(has_resumed, "a client resumes a session", 20)
+
+
+def test_batch_outside_the_role_stores_none_of_its_inserts(tls_cluster, certificates, rpstore):
+    inserts = [rpstore.Mutation.insert(f"denied/{index}", "v" * 200) for index in range(2000)]
+    with rpstore.Client(tls_cluster.seeds, tls_dir=certificates["insert-only"]) as client:
+        errors = client.write([rpstore.Mutation.erase("denied/old"), *inserts])
+    assert set(map(type, errors)) == {rpstore.PermissionDeniedError}
+    assert tls_cluster.run_command("scan", "--prefix", "denied/", "--count").stdout == "0\n"

@@ -6,12 +6,14 @@ tests/faulty_node/faulty_scan_node.cc describes how a key prefix selects the fau
 import itertools
 import json
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
 
 from harness import Process, get_binary_path, reserve_port, run_rpstore, wait_until
 from test_http import send_request
+from test_http_faults import open_request
 
 PIECE_COUNT = 4
 # Every StatusCode but ok, the first unassigned value, and a value whose low byte is that of ok.
@@ -132,3 +134,19 @@ def test_python_reports_every_error_at_every_piece(node, rpstore):
     with client:
         check_every_fault(list(map(wrap_scan, [client.scan, client.scan_stream, query_records])),
                           lambda key: call_client(lambda: client.get(key).decode()))
+
+
+def test_exception_in_an_http_handler_fails_only_its_request(node):
+    for method, expected_status in ("GET", 503), ("DELETE", 504):
+        status, body = send_request(node, method, "/throw")
+        assert status == expected_status and "bad_alloc" in body["message"]
+
+
+def test_status_requests_do_not_wait_for_each_others_timeouts(node):
+    """One after another on eight threads, they would take 15 s."""
+    with ExitStack() as stack:
+        connections = [stack.enter_context(open_request(node, "GET /v1/status"))
+                       for _ in range(600)]
+        connections[-1].settimeout(10)
+        for connection in reversed(connections):
+            assert connection.recv(12) == b"HTTP/1.1 503"

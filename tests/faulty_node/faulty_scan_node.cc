@@ -4,11 +4,13 @@
 //
 // Every prefix "MODE/CODE/INDEX/" holds the keys "0" to "3", one per piece, and reading piece INDEX
 // fails with the status CODE. MODE is "piece" to refuse that piece, "call" to refuse each request
-// that starts with it, or "transient" to refuse the piece every second time.
+// that starts with it, or "transient" to refuse the piece every second time. The HTTP handler of
+// the path "/throw" throws an exception, and the node answers no operator command.
 
 #include <absl/strings/str_split.h>
 
 #include <map>
+#include <new>
 
 #include "base/error.h"
 #include "base/units.h"
@@ -71,13 +73,18 @@ void RunNode(const std::string& address, const std::string& http_address, Durati
   transport->SetHandler(MessageType::kScan, [&](const Incoming& incoming) {
     AnswerScan(*transport, incoming, read_counts);
   });
+  transport->SetHandler(MessageType::kInspect, [](const Incoming& /*incoming*/) {});
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(http_timeout);
   auto client = Client::Open({.seeds = {address}, .timeout = timeout}).value();
   const auto check_upgrade = [](ClusterVersion /*required*/, std::string_view /*feature*/) {
     return Status::Ok();
   };
-  const auto http_server =
-      HttpServer::Start({http_address}, CreateApiHandler(std::move(client), check_upgrade)).value();
+  const auto handle_request = [api = CreateApiHandler(std::move(client), check_upgrade)](
+                                  HttpRequest request, Responder respond) {
+    if (request.path == "/throw") throw std::bad_alloc();
+    api(std::move(request), std::move(respond));
+  };
+  const auto http_server = HttpServer::Start({http_address}, handle_request).value();
   fmt::print(stderr, "listening\n");
   loop->Run();
 }
