@@ -27,6 +27,12 @@ Status MakeOutputError(std::string_view operation) {
                     std::strerror(errno));
 }
 
+struct stat GetOutputAttributes() {
+  struct stat attributes {};
+  fstat(STDOUT_FILENO, &attributes);
+  return attributes;
+}
+
 // A record lock belongs to a process, so unlike `flock` it also excludes those that have inherited
 // the same descriptor. An output that supports no locks is written without one.
 class OutputLock {
@@ -92,10 +98,7 @@ StandardOutput& StandardOutput::GetInstance() {
   return output;
 }
 
-StandardOutput::StandardOutput() {
-  struct stat attributes {};
-  if (fstat(STDOUT_FILENO, &attributes) == 0) file_type_ = attributes.st_mode & S_IFMT;
-}
+StandardOutput::StandardOutput() : file_type_(GetOutputAttributes().st_mode & S_IFMT) {}
 
 Status StandardOutput::Write(std::string_view bytes) {
   // One `write` to a file is atomic, but the kernel interleaves large ones to a pipe or a socket.
@@ -107,8 +110,10 @@ Status StandardOutput::Write(std::string_view bytes) {
 Status StandardOutput::AppendLines(std::string_view lines) {
   if (file_type_ != S_IFREG) return Write(lines);
   const OutputLock lock;
-  if (HasIncompleteLastLine()) RP_RETURN_IF_ERROR(WriteAllBytes("\n"));
-  return WriteAllBytes(lines);
+  if (MayHaveIncompleteLastLine()) RP_RETURN_IF_ERROR(WriteAllBytes("\n"));
+  RP_RETURN_IF_ERROR(WriteAllBytes(lines));
+  appended_size_bytes_ = GetOutputAttributes().st_size;
+  return Status::Ok();
 }
 
 Status StandardOutput::CheckClose() {
@@ -133,12 +138,15 @@ Status StandardOutput::WaitUntilDelivered() const {
   return MakeOutputError("sync");
 }
 
-bool StandardOutput::HasIncompleteLastLine() {
+// If this process may not read the file, it risks an empty line instead of a joined one.
+bool StandardOutput::MayHaveIncompleteLastLine() {
+  const off_t size_bytes = GetOutputAttributes().st_size;
+  if (size_bytes == 0) return false;
   if (!file_reader_.is_open()) file_reader_.open("/proc/self/fd/1", std::ios::binary);
   file_reader_.clear();
-  char last_byte = '\n';
-  file_reader_.seekg(-1, std::ios::end).get(last_byte);
-  return last_byte != '\n';
+  char last_byte = 0;
+  if (file_reader_.seekg(-1, std::ios::end).get(last_byte)) return last_byte != '\n';
+  return size_bytes != appended_size_bytes_;
 }
 
 }  // namespace rpstore

@@ -33,11 +33,12 @@ class StandardOutput {
  private:
   StandardOutput();
 
-  bool HasIncompleteLastLine();
+  bool MayHaveIncompleteLastLine();
 
-  mode_t file_type_ = 0;
+  const mode_t file_type_;
   // A shell opens the descriptor itself only for writing. Closing this would release the lock.
   std::ifstream file_reader_;
+  off_t appended_size_bytes_ = 0;  // The file's size after the last AppendLines.
 };
 
 }  // namespace rpstore

@@ -175,6 +175,19 @@ def test_appended_output_starts_a_line_after_a_partial_write(shared_cluster, tmp
     assert apply_changes({}, parse_lines(appended_text[1:])) == apply_changes({}, records)
 
 
+def test_output_that_cannot_be_read_starts_a_line(shared_cluster, tmp_path):
+    shared_cluster.run_command("put", "T1", "value")
+    path = tmp_path / "export.jsonl"
+    wrapper = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.geteuid() == 0)
+    with path.open("a") as output:
+        print('{"key":"T', end="", file=output, flush=True)
+        path.chmod(0o200)
+        command = shared_cluster.make_client_command(["changes", "--prefix", "T"])
+        subprocess.run([*wrapper, *command], stdout=output, check=True)
+    path.chmod(0o600)
+    assert json.loads(path.read_text().splitlines()[-1]) == {"key": "T1", "value": "value"}
+
+
 @pytest.mark.parametrize("options, message", [
     (["--prefix", "E"], "another range"),
     (["--prefix", "D", "--shard", "1/2"], "another range"),
