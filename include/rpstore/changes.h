@@ -51,7 +51,7 @@ struct RemovedInterval;  // Internal.
 struct ChangeBatch {
   // Some records of these intervals may have been erased. `records` has all that they hold now.
   std::vector<KeyInterval> erased;
-  // The same, after a forced recovery or a repair. The copy may have the last version of a write.
+  // The same, but keys may have been lost or have expired. The copy may have their last version.
   std::vector<KeyInterval> lost;
   std::vector<Record> records;
   std::string cursor;  // Printable ASCII. Continues after this batch, and never expires.

@@ -57,7 +57,7 @@ class Location(NamedTuple):
 class ChangePage(NamedTuple):
     """To update a copy, delete `erased` and `lost` from it, store `records`, and save `cursor`.
 
-    An interval is [start, end), and None is unbounded. `lost` follows a forced recovery. Unless
+    An interval is [start, end), and None is unbounded. `lost` may lack unerased keys. Unless
     `is_complete`, the window continues on the next page.
     """
 

@@ -82,6 +82,7 @@ struct PinnedInterval {
   // Only from PinWindow. No later change of these keys has an earlier time than `commit_time`.
   CommitTime commit_time = 0;
   std::vector<Removal> removals;
+  std::uint64_t past_cutoff_us = 0;  // See GroupState.
 };
 
 // One replica's view of an RP* server: the buckets that its group owns. Confined to the event

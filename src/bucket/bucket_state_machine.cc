@@ -43,6 +43,7 @@ BucketStateMachine::BucketStateMachine(HostContext& host, StateMachineRegistry& 
                                        Replica& replica)
     : host_(host), registry_(registry), replica_(replica) {
   state_.group = replica.group();
+  state_.history_start_time = host.runtime.Now();
 }
 
 BucketStateMachine::~BucketStateMachine() { registry_.RemoveOpened(*this); }

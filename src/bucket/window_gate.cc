@@ -20,6 +20,15 @@ constexpr Duration kCallTimeout = milliseconds(500);
 constexpr Duration kMaxClockWait = milliseconds(1000);  // Outlasts an election.
 constexpr std::size_t kMaxRemovalBytesPerInterval = std::size_t{256} << 10;
 
+std::vector<Removal> ListWindowRemovals(const GroupState& state, const KeyRange& range,
+                                        CommitTime min_time) {
+  // Only a lost log can have issued a cursor above the current clock.
+  if (state.commit_time < min_time) return {{.range = range, .is_lost = true}};
+  std::vector<Removal> removals = ListRemovals(state, range, min_time, kMaxRemovalBytesPerInterval);
+  AddUntrackedRange(state, range, min_time, removals);
+  return SubtractLaterErasures(removals);
+}
+
 }  // namespace
 
 WindowGate::~WindowGate() {
@@ -87,6 +96,7 @@ void WindowGate::RetryOrAbandon() {
       continue;
     }
     host_.runtime.HitProbe("changes.clock_request_abandoned");
+    read.has_leader_time = false;
     StartBarrier(std::move(read));
   }
   if (reads_.empty()) return;
@@ -104,20 +114,22 @@ void WindowGate::StartBarrier(PendingRead read) {
     options.read_position.reset();
   }
   // The read gate calls this in the step in which it pins, or with an error.
-  auto add_history = [&state = state_, committed_time = committed_time_,
-                      min_time = read.min_commit_time, done = std::move(read.done)](
+  auto add_history = [&state = state_, min_time = read.min_commit_time,
+                      committed_time = committed_time_, has_leader_time = read.has_leader_time,
+                      done = std::move(read.done)](
                          Result<std::vector<PinnedInterval>> pinned) mutable {
     if (!pinned) return done(std::move(pinned));
     const CommitTime time = std::max(state.commit_time, committed_time);
-    // The buckets get their `untracked_time` with the first clock entry.
-    if (time == 0 || (state.commit_time == 0 && min_time != 0)) {
+    // The buckets get the gap that may contain `min_time` with the entry that passes it.
+    const bool is_current = has_leader_time && time == state.commit_time && time != 0;
+    if ((state.commit_time < min_time && !is_current) || (time == 0 && !has_leader_time)) {
       return done(MakeError(StatusCode::kUnavailable, "the group has not logged its clock yet"));
     }
     for (PinnedInterval& interval : *pinned) {
-      interval.commit_time = time + (IsBugPlanted("window_skips_current_time") ? 1 : 0);
-      interval.removals = SubtractLaterErasures(
-          ListRemovals(state, interval.range, min_time, kMaxRemovalBytesPerInterval));
-      AddUntrackedRange(state, interval.range, min_time, interval.removals);
+      interval.commit_time =
+          std::max(time, kUnloggedClockTime) + (IsBugPlanted("window_skips_current_time") ? 1 : 0);
+      interval.removals = ListWindowRemovals(state, interval.range, min_time);
+      interval.past_cutoff_us = state.past_cutoff_us;
     }
     done(std::move(pinned));
   };

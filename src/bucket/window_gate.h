@@ -36,6 +36,7 @@ class WindowGate {
     CommitTime min_commit_time = 0;
     TimePoint arrival_time;
     ReadGate::Done done;
+    bool has_leader_time = true;  // `committed_time_` is an answer from during the window.
   };
 
   void RequestClock();

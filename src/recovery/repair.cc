@@ -272,24 +272,34 @@ class Repair : public std::enable_shared_from_this<Repair> {
 
   void ExecuteNextChange() {
     if (changes_.empty()) return StartRound();
-    if (!BeginChange()) return;
-    wire::HandoffRequest& request = changes_.front().request;
-    const GroupReport& group = *groups_.live.at(GroupId{request.target()});
     spdlog::warn("an operator's repair requests this change: {}", changes_.front().description);
+    SendRequests(changes_.front().ListRequests());
+  }
+
+  // Sends the remaining `requests` of the first change. The next round plans a failed change again.
+  void SendRequests(std::deque<wire::HandoffRequest> requests) {
+    if (requests.empty()) {
+      changes_.pop_front();
+      return ExecuteNextChange();
+    }
+    if (!BeginChange()) return;
+    wire::HandoffRequest request = std::move(requests.front());
+    requests.pop_front();
+    const GroupReport& group = *groups_.live.at(GroupId{request.target()});
     request.set_repair_id(repair_ids_.at(group.route.group));
     invocation_->context.transport.Call(
         {NodeId{group.GetBestReplica().node()}, group.ListAddresses().front()},
         MessageType::kHandoff, request, {}, kCallTimeout,
-        [self = shared_from_this()](const Result<Incoming>& incoming) {
-          // The next round plans a failed change again.
+        [self = shared_from_this(), is_mark = request.command().has_mark_lost(),
+         requests = std::move(requests)](const Result<Incoming>& incoming) mutable {
           const std::string& description = self->changes_.front().description;
           wire::HandoffReply reply;
-          if (incoming && incoming->ParseBody(reply) && reply.code() == 0 &&
-              !absl::c_linear_search(self->executed_, description)) {
+          if (!incoming || !incoming->ParseBody(reply) || reply.code() != 0) {
+            requests.clear();
+          } else if (!is_mark && !absl::c_linear_search(self->executed_, description)) {
             self->executed_.push_back(description);
           }
-          self->changes_.pop_front();
-          self->ExecuteNextChange();
+          self->SendRequests(std::move(requests));
         });
   }
 

@@ -4,6 +4,7 @@
 #include "simulation/forced_recovery_fixture.h"
 #include "simulation/harness/change_mirror.h"
 #include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -89,6 +90,26 @@ TEST_F(ChangeWindowTest, LogsTheClockOnlyForWindowsAndSharesItsEntries) {
   EXPECT_LE(entry_count, 3);
   world_.RunFor(60s);
   EXPECT_EQ(world_.GetProbeCount("changes.clock_proposed"), entry_count);
+}
+
+TEST_F(ChangeWindowTest, LogsNoClockWhileTheDisksAreFull) {
+  const auto set_capacity = [this](double factor) {
+    for (std::size_t index = 0; index < 5; ++index) {
+      SimulatedDisk& disk = cluster_.machine(index).disk();
+      disk.SetCapacity(static_cast<std::uint64_t>(factor * disk.GetUsedBytes()));
+    }
+    world_.RunFor(10s);
+  };
+  for (int round = 0; round < 2; ++round) {  // The clock is 0 in the first.
+    set_capacity(1.2);
+    ASSERT_EQ(client_.Put("key", "value").code(), StatusCode::kDiskFull);
+    const std::uint64_t entry_count = world_.GetProbeCount("changes.clock_proposed");
+    ExpectExactWindow(mirror_);
+    ASSERT_TRUE(client_.Erase(fmt::format("key{:06}", round)).ok());
+    EXPECT_EQ(world_.GetProbeCount("changes.clock_proposed"), entry_count);
+    set_capacity(1000);
+    ExpectExactWindow(mirror_);
+  }
 }
 
 TEST_F(ChangeWindowTest, OneWrongClockRepeatsNothing) {
@@ -305,6 +326,28 @@ TEST_F(ChangeWindowRecoveryTest, ReportsARecoveredRangeAsLost) {
   MirrorWriteAndDestroyLostNodes();
   ExpectLossIsReportedOnce();
   EXPECT_EQ(mirror_.records().at("key"), "value");
+}
+
+TEST_F(ChangeWindowRecoveryTest, ReportsALossOfReplicasWhoseClockWasAhead) {
+  world_.RunFor(1s);
+  world_.network().IsolateMachine(GetMachine(SelectSurvivor(source_)));
+  for (const Peer& peer : lost_nodes_) GetMachine(peer).JumpWallClock(1h);
+  world_.RunFor(2s);
+  MirrorWriteAndDestroyLostNodes();
+  ExpectLossIsReportedOnce();
+}
+
+TEST_F(ChangeWindowRecoveryTest, FirstWindowAfterRealTimeHasPassedTheLostClock) {
+  world_.RunFor(1s);
+  world_.network().IsolateMachine(GetMachine(SelectSurvivor(source_)));
+  for (const Peer& peer : lost_nodes_) GetMachine(peer).JumpWallClock(3min);
+  world_.RunFor(2s);
+  MirrorWriteAndDestroyLostNodes();
+  world_.RunFor(3min);
+  ASSERT_EQ(mirror_.ApplyWindow().ToString(), "ok");
+  ASSERT_EQ(client_.Get("lost key").error().code(), StatusCode::kNotFound);
+  EXPECT_KNOWN_BUG("changes-miss-after-recovery-or-revert",
+                   !mirror_.records().contains("lost key"));
 }
 
 TEST_F(ChangeWindowRecoveryTest, ReportsARecreatedRangeAsLost) {

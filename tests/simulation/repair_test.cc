@@ -13,6 +13,7 @@
 #include "raft/generation.h"
 #include "routing/wire_conversion.h"
 #include "simulation/forced_recovery_fixture.h"
+#include "simulation/harness/change_mirror.h"
 #include "simulation/harness/route_load.h"
 
 namespace rpstore {
@@ -217,7 +218,11 @@ TEST_F(InconsistentOwnershipTest, RepairDeletesTheCopyWithTheLowerEpoch) {
   wire::BucketCommand command;
   ToWire(BucketDescriptor{range_, Epoch{}, target_.group}, *command.mutable_adopt());
   ApplyCommand(target_, command);
+  ChangeMirror mirror(client_, {.from = range_.low, .to = range_.high});
+  ASSERT_TRUE(mirror.ApplyWindow().ok());
   ExpectOnlyChange("deleted its copy of");
+  ASSERT_TRUE(mirror.ApplyWindow().ok());
+  EXPECT_FALSE(mirror.counts().lost.empty());
 }
 
 TEST_F(InconsistentOwnershipTest, RepairDiscardsAStagedCopyOfAnOwnedRange) {

@@ -1,10 +1,11 @@
-// Change windows after all disks of a group have returned to copies from before its first window.
+// Change windows after all disks of a group have returned to earlier copies.
 
 #include <gtest/gtest.h>
 
 #include "client/changes/change_cursor.h"
 #include "simulation/harness/change_mirror.h"
 #include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -12,9 +13,9 @@ namespace {
 using namespace std::chrono_literals;
 
 // `mirror_` follows the keys below "m", which start in `followed_group_`. The other keys start in
-// `other_group_`, which shares no node with it. The parameter gives that group a clock that is a
-// minute below the mirror's cursor, instead of 0.
-class RevertedWindowTest : public testing::TestWithParam<bool> {
+// `other_group_`, which shares no node with it. The parameters give the other and the followed
+// group a clock that is a minute below the mirror's cursor, instead of 0.
+class RevertedWindowTest : public testing::TestWithParam<std::tuple<bool, bool>> {
  protected:
   void SetUp() override {
     ASSERT_TRUE(cluster_.Initialize().ok());
@@ -28,8 +29,11 @@ class RevertedWindowTest : public testing::TestWithParam<bool> {
     other_group_ = other->second;
     ASSERT_EQ(DivideKeySpace(cluster_, "m", followed_group_, other_group_).ToString(), "ok");
     for (const char* key : {"erased", "kept", "z"}) ASSERT_TRUE(client_.Put(key, "old").ok());
-    if (GetParam()) {
+    if (std::get<0>(GetParam())) {
       ASSERT_TRUE(ChangeMirror(client_, {.from = "m"}).ApplyWindow().ok());
+    }
+    if (std::get<1>(GetParam())) {
+      ASSERT_TRUE(mirror_.ApplyWindow().ok());
     }
     world_.RunFor(60s);
   }
@@ -47,7 +51,7 @@ class RevertedWindowTest : public testing::TestWithParam<bool> {
     }
     ASSERT_TRUE(cluster_.HealAll().ok());
     ASSERT_EQ(cluster_.WaitUntilFullyReplicated().ToString(), "ok");
-    ASSERT_EQ(cluster_.FindLeader("a")->GetCommitTime(), 0);
+    ASSERT_EQ(cluster_.FindLeader("a")->GetCommitTime() != 0, std::get<1>(GetParam()));
     ASSERT_TRUE(client_.Put("added", "new").ok());
     ASSERT_TRUE(client_.Erase("erased").ok());
   }
@@ -59,9 +63,10 @@ class RevertedWindowTest : public testing::TestWithParam<bool> {
     ASSERT_EQ(mirror_.ApplyWindow().ToString(), "ok");
     EXPECT_EQ(mirror_.records(),
               (ChangeMirror::Records{{"added", "new"}, {"kept", "old"}, {"later", "new"}}));
+    EXPECT_FALSE(mirror_.counts().lost.empty());
     ASSERT_EQ(mirror_.ApplyWindow().ToString(), "ok");
     EXPECT_EQ(mirror_.counts().record_count, 0);
-    EXPECT_TRUE(mirror_.counts().erased.empty());
+    EXPECT_TRUE(mirror_.counts().erased.empty() && mirror_.counts().lost.empty());
     EXPECT_EQ(cluster_.CheckReplicasAgree().ToString(), "ok");
   }
 
@@ -131,7 +136,31 @@ TEST_P(RevertedWindowTest, ClockThatStartsAfterTheCursorRepeatsNothingWithoutAnE
   EXPECT_TRUE(mirror.counts().erased.empty());
 }
 
-INSTANTIATE_TEST_SUITE_P(OtherGroupWithoutAndWithClock, RevertedWindowTest, testing::Bool());
+// The cursor is the lowest clock of a window, which may have read another group before the copy.
+TEST_P(RevertedWindowTest, CursorBelowTheClockOfTheCopy) {
+  if (!std::get<1>(GetParam())) return;
+  const std::string cursor = mirror_.cursor();
+  ASSERT_NO_FATAL_FAILURE(RevertFollowedGroupAndWrite());
+  ChangeMirror mirror(client_, {.to = "m", .cursor = cursor});
+  ASSERT_TRUE(mirror.ApplyWindow().ok());
+  ASSERT_TRUE(mirror.records().contains("added"));
+  EXPECT_KNOWN_BUG("reverted-disks-drop-backed-up-records", !mirror.counts().lost.empty());
+}
+
+TEST_P(RevertedWindowTest, PowerLossBetweenWindowsIsNoLoss) {
+  ASSERT_TRUE(mirror_.ApplyWindow().ok());
+  world_.RunFor(10s);
+  for (const std::size_t index : cluster_.FindReplicaNodes("a")) cluster_.machine(index).CutPower();
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  ASSERT_EQ(cluster_.WaitUntilFullyReplicated().ToString(), "ok");
+  ASSERT_TRUE(mirror_.ApplyWindow().ok());
+  EXPECT_EQ(mirror_.counts().record_count, 0);
+  EXPECT_TRUE(mirror_.counts().lost.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(GroupsWithoutAndWithClock, RevertedWindowTest,
+                         testing::Values(std::tuple(false, false), std::tuple(true, false),
+                                         std::tuple(true, true)));
 
 }  // namespace
 }  // namespace rpstore

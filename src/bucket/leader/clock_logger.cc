@@ -34,6 +34,11 @@ void ClockLogger::AdvanceClock(Callback<Result<CommitTime>> done) {
         std::move(done), MakeError(StatusCode::kUnavailable,
                                    "the group has not logged the upgrade, or has too many calls"));
   }
+  // The rest of the log is for the erasures that free the disk. The old clock only repeats records.
+  if (context_.IsAnyDiskFull()) {
+    return context_.host.DeferCallback(std::move(done),
+                                       Result<CommitTime>(context_.state.commit_time));
+  }
   calls_.push_back(std::move(done));
   SampleMemberClocks();
   ProposeIfDue();
@@ -135,7 +140,10 @@ void ClockLogger::ProposeWallTimeIfDue() {
 wire::BucketCommand ClockLogger::MakeClockCommand(CommitTime time) const {
   wire::BucketCommand command;
   command.set_commit_time(time);
-  if (context_.state.commit_time == 0) command.set_history_age_ms(context_.GetHistoryAgeMs());
+  if (context_.state.commit_time == 0 ||
+      context_.state.cluster_version >= ClusterVersion::kRelease08) {
+    command.set_history_age_ms(context_.GetHistoryAgeMs());
+  }
   return command;
 }
 

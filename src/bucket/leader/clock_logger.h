@@ -19,6 +19,7 @@ class ClockLogger {
   ~ClockLogger();
 
   // `done` is deferred, and receives the clock once an entry has raised it. Calls share an entry.
+  // While a member's disk is full, it receives the current clock, which may be 0.
   void AdvanceClock(Callback<Result<CommitTime>> done);
   // Raises the clock to the members' wall time, which exceeds the cursors of a log that all members
   // have lost. `done` runs once that entry is appended or not needed, possibly inline. It receives

@@ -120,7 +120,7 @@ Status Leader::AbandonHandoff(AttemptNumber attempt) {
 void Leader::ReceiveHandoffCommand(const wire::BucketCommand& command, const Slice& payload,
                                    bool is_repair, Callback<Status> done) {
   if (!command.has_chunk() && !command.has_decision() && !command.has_adopt() &&
-      !command.has_release()) {
+      !command.has_release() && !command.has_mark_lost()) {
     return done({StatusCode::kInvalidArgument, "the command is not allowed in a handoff request"});
   }
   if (is_repair) return ProposeRecoveryStep(command, std::move(done));
@@ -148,10 +148,6 @@ void Leader::ReceiveHandoffCommand(const wire::BucketCommand& command, const Sli
 void Leader::ReceiveDecision(const wire::BucketCommand& command, Callback<Status> done) {
   auto propose = [this, command, done = std::move(done)](const Status& status) mutable {
     if (!status.ok()) return done(status);
-    if (command.decision().committed() && command.history_age_ms() < context_.GetHistoryAgeMs()) {
-      context_.history_start_time =
-          context_.host.runtime.Now() - std::chrono::milliseconds(command.history_age_ms());
-    }
     proposer().Propose(command, std::move(done));
     context_.host.runtime.HitProbe("handoff.decision_proposed");
   };

@@ -12,13 +12,8 @@ struct LeaderContext {
   const GroupState& state;
   Proposer proposer{host, replica};
   bool is_follower_disk_full = false;  // As of the last tick.
-  // No reversion of disks has affected the group's keys since this time. A reversion ends a term,
-  // so it is the latest start of this term and of those that have handed keys to it.
-  TimePoint history_start_time = host.runtime.Now();
 
-  std::uint64_t GetHistoryAgeMs() const {
-    return (host.runtime.Now() - history_start_time) / std::chrono::milliseconds(1);
-  }
+  std::uint64_t GetHistoryAgeMs() const { return state.GetHistoryAgeMs(host.runtime.Now()); }
 
   // A member without space would stop acknowledging, and new records would have only two copies.
   bool IsAnyDiskFull() const {

@@ -11,6 +11,7 @@
 #include <boost/iterator/transform_iterator.hpp>
 #include <boost/range/iterator_range.hpp>
 
+#include "bucket/state/clock_gaps.h"
 #include "bucket/state/removal_list.h"
 #include "bucket/state/writer_filter.h"
 #include "routing/descriptor.h"
@@ -27,6 +28,7 @@ struct OwnedBucket {
   SlotMask frozen_slots = SlotMask::None();  // Those that a frozen handoff moves.
   RemovalList removals;
   CommitTime untracked_time = 0;  // See untracked_changes.h.
+  ClockGaps clock_gaps;
 
   // The remaining fields are local to one replica, and never affect the result of an entry.
   WriterFilter writers;

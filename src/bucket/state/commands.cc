@@ -74,6 +74,7 @@ Status ApplyMerge(ApplyContext& context, const std::string& key) {
   right->descriptor.epoch = std::max(left.descriptor.epoch, right->descriptor.epoch) + 1;
   right->removals.AddRemovals(left.removals, left.descriptor.range);
   right->untracked_time = std::max(left.untracked_time, right->untracked_time);
+  right->clock_gaps.AddGaps(left.clock_gaps.bounds());
   right->writers.Merge(left.writers);
   right->write_rate.Merge(left.write_rate);
   right->read_rate.Merge(left.read_rate);
@@ -135,6 +136,9 @@ Status DispatchCommand(ApplyContext& context, const wire::BucketCommand& command
       return ApplyAdopt(context, FromWire(command.adopt()));
     case wire::BucketCommand::kRelease:
       return ApplyRelease(context, FromWire(command.release()));
+    case wire::BucketCommand::kMarkLost:  // For RecordLoss.
+      context.received_buckets = {FromWire(command.mark_lost())};
+      break;
     case wire::BucketCommand::kChunk:
       return ApplyChunk(context, command.chunk(), payload);
     case wire::BucketCommand::kDecision:
@@ -171,12 +175,12 @@ Status DispatchCommand(ApplyContext& context, const wire::BucketCommand& command
 Status ApplyCommand(ApplyContext& context, const wire::BucketCommand& command,
                     const Slice& payload) {
   GroupState& state = context.state;
-  const bool had_clock = state.commit_time != 0;
+  const CommitTime previous_time = state.commit_time;
   RP_RETURN_IF_ERROR(DispatchCommand(context, command, payload));
   if (command.recovery_time() != 0) RecordLoss(context, command.recovery_time());
-  if (!had_clock && state.commit_time != 0) {
-    RaiseUntrackedTime(state, KeyRange::All(),
-                       ComputeUntrackedTime(state, command.history_age_ms()));
+  // A leader from before cluster version 0.8 states the age only with the first clock entry.
+  if (previous_time == 0 || (command.has_commit_time() && command.has_history_age_ms())) {
+    RecordClockRise(state, KeyRange::All(), previous_time, command.history_age_ms());
   }
   return Status::Ok();
 }

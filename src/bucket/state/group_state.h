@@ -32,6 +32,7 @@ struct OutgoingHandoff {
   RetentionState retention;       // Set by Commit.
   CommitTime commit_time = 0;     // Set by Commit.
   CommitTime untracked_time = 0;  // Set by Commit.
+  ClockGaps clock_gaps;           // Set by Commit.
 
   bool IsDecided() const { return phase >= Phase::kCommitted; }
 };
@@ -83,6 +84,9 @@ struct GroupState {
   // Entries may use the formats of this version. See leader/version_logger.h.
   ClusterVersion cluster_version = ClusterVersion::kRelease06;
   CommitTime commit_time = 0;  // The group's clock. See change_history.h.
+  // The highest cutoff that has applied to the group's keys, under any setting and in any group.
+  // Only windows read it, so it does not matter that it is not stored before cluster version 0.8.
+  std::uint64_t past_cutoff_us = 0;
   bool has_owned_keys = false;
   bool retired = false;
   // From a forced recovery until `lost_below` is set for every source. No offer is accepted.
@@ -93,7 +97,13 @@ struct GroupState {
   std::deque<KeyRegion> recent_handoffs;
   // The newest first-send time in the previous generation of the writer filters. Local, like them.
   std::uint64_t writer_generation_end_us = 0;
+  // No reversion of disks has affected the group's keys since this replica was opened, or since
+  // this later time of a handoff's source. Local.
+  TimePoint history_start_time;
 
+  std::uint64_t GetHistoryAgeMs(TimePoint now) const {
+    return (now - history_start_time) / std::chrono::milliseconds(1);
+  }
   std::uint64_t GetHandoffCursor() const {
     return recovery_count * kRecoveryCounterStep + counters.handoffs;
   }

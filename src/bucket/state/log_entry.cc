@@ -15,7 +15,7 @@ bool IsVisibleToReaders(const wire::BucketCommand& command) {
          command.has_checked_retention() || command.has_commit_attempt() ||
          command.has_decision() || command.has_reclaim_attempt() ||
          command.has_withhold_attempt() || command.has_resolution() || command.has_adopt() ||
-         command.has_release() || command.chunk().has_preparation();
+         command.has_release() || command.has_mark_lost() || command.chunk().has_preparation();
 }
 
 bool IsMutationAffecting(const MutationView& mutation, const KeyRange& range) {

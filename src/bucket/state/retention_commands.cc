@@ -54,6 +54,7 @@ void ApplyRetention(ApplyContext& context, const RetentionState& retention) {
     return;
   }
   state.retention = std::move(next);
+  state.past_cutoff_us = std::max(state.past_cutoff_us, state.retention.cutoff_us);
   state.store->SetExpiryCutoff(state.retention.GetCutoff());
   context.runtime.HitProbe("bucket.retention_cutoff_applied");
 }

@@ -104,7 +104,7 @@ Status ApplyCommit(ApplyContext& context, AttemptNumber attempt) {
   GroupState& state = context.state;
   OutgoingHandoff* handoff = FindInPhases(state, attempt, Phase::kFrozen, Phase::kFrozen);
   if (handoff == nullptr) return RefuseStep(context, "Commit", attempt);
-  handoff->untracked_time = GetUntrackedTime(state, handoff->region.range);
+  CollectClockGaps(state, *handoff);
   RemoveOwnedRegion(state, handoff->region);
   if (!state.buckets.GetOverlapping(handoff->region.range).empty()) {
     context.runtime.HitProbe("handoff.slots_spread");

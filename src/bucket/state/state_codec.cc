@@ -1,5 +1,7 @@
 #include "bucket/state/state_codec.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "bucket/state/change_history.h"
 #include "bucket/state/source_commands.h"
@@ -24,6 +26,8 @@ void EncodeHandoffs(const GroupState& state, wire::BucketCheckpoint& checkpoint)
     *message.mutable_retention() = EncodeRetention(handoff.retention);
     message.set_commit_time(handoff.commit_time);
     message.set_untracked_time(handoff.untracked_time);
+    message.mutable_clock_gaps()->Add(handoff.clock_gaps.bounds().begin(),
+                                      handoff.clock_gaps.bounds().end());
     EncodeBuckets(handoff.buckets, *message.mutable_buckets());
   }
   for (const auto& [id, handoff] : state.incoming) {
@@ -58,6 +62,7 @@ void DecodeHandoffs(const wire::BucketCheckpoint& checkpoint, GroupState& state)
                          : RetentionState{.cutoff_us = checkpoint.retention_cutoff_us()},
         .commit_time = message.commit_time(),
         .untracked_time = message.untracked_time()};
+    state.outgoing[begin.attempt()].clock_gaps.AddGaps(message.clock_gaps());
     SetHandoffPhase(state, begin.attempt(), static_cast<OutgoingHandoff::Phase>(message.phase()));
   }
   for (const auto& message : checkpoint.incoming()) {
@@ -70,6 +75,30 @@ void DecodeHandoffs(const wire::BucketCheckpoint& checkpoint, GroupState& state)
         message.settled_below(),
         {message.seen_attempts().begin(), message.seen_attempts().end()},
         message.lost_below()};
+  }
+}
+
+// Most neighbors have the same gaps.
+void EncodeClockGaps(const GroupState& state, wire::BucketCheckpoint& checkpoint) {
+  wire::BucketCheckpoint::ClockGaps* message = nullptr;
+  for (const OwnedBucket& bucket : state.buckets.GetAll()) {
+    const std::vector<CommitTime>& bounds = bucket.clock_gaps.bounds();
+    if (message == nullptr || !std::ranges::equal(bounds, message->bounds())) {
+      message = checkpoint.add_clock_gaps();
+      message->mutable_bounds()->Add(bounds.begin(), bounds.end());
+    }
+    message->set_bucket_count(message->bucket_count() + 1);
+  }
+}
+
+void DecodeClockGaps(const wire::BucketCheckpoint& checkpoint, GroupState& state) {
+  const BucketTable::Buckets buckets = state.buckets.GetAll();
+  auto bucket = buckets.begin();
+  for (const auto& message : checkpoint.clock_gaps()) {
+    for (std::uint64_t count = 0; count < message.bucket_count() && bucket != buckets.end();
+         ++count, ++bucket) {
+      bucket->clock_gaps.AddGaps(message.bounds());
+    }
   }
 }
 
@@ -109,6 +138,10 @@ wire::BucketCheckpoint EncodeState(const GroupState& state) {
     if (state.commit_time != 0) checkpoint.add_untracked_times(bucket.untracked_time);
   }
   checkpoint.set_commit_time(state.commit_time);
+  if (state.cluster_version >= ClusterVersion::kRelease08) {
+    if (state.commit_time != 0) EncodeClockGaps(state, checkpoint);
+    checkpoint.set_past_cutoff_us(state.past_cutoff_us);
+  }
   EncodeBuckets(state.withheld.buckets(), *checkpoint.mutable_withheld());
   checkpoint.set_recovering(state.recovering);
   checkpoint.set_recovery_count(state.recovery_count);
@@ -150,7 +183,9 @@ Result<std::string> DecodeState(const std::string& manifest, GroupState& state) 
                              .untracked_time = has_time ? checkpoint.untracked_times(index) : 0});
   }
   AddRemovals(state, DecodeRemovals(checkpoint.removals()));
+  DecodeClockGaps(checkpoint, state);
   state.commit_time = checkpoint.commit_time();
+  state.past_cutoff_us = std::max(checkpoint.past_cutoff_us(), checkpoint.retention_cutoff_us());
   for (const wire::Bucket& message : checkpoint.withheld()) {
     state.withheld.AddBucket(FromWire(message));
   }

@@ -204,9 +204,9 @@ Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decisio
     RaiseClock(context, decision.commit_time());
     AddReceivedBuckets(context, handoff.buckets, handoff.writers);
     if (!IsBugPlanted("handoff_drops_removals")) AddRemovals(state, handoff.removals);
-    RaiseUntrackedTime(state, handoff.region.range,
-                       decision.commit_time() == 0 ? ComputeUntrackedTime(state, history_age_ms)
-                                                   : decision.untracked_time());
+    AdoptClockGaps(context, handoff.region.range, decision, history_age_ms);
+    state.past_cutoff_us = std::max(
+        {state.past_cutoff_us, decision.past_cutoff_us(), decision.retention().cutoff_us()});
     context.event->source = GroupId{id.source()};
     context.runtime.HitProbe("handoff.activate_applied");
   } else {

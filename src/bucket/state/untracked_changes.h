@@ -6,20 +6,23 @@
 
 namespace rpstore::bucket {
 
-// A change at clock 0 has no commit time. Normally no cursor precedes it, since a window starts the
-// clock of every key that it reads. One does if all disks were reverted to copies from before that
-// window. So when keys get a clock, their buckets record the latest time of such a reversion, and a
-// window with a cursor up to that `untracked_time` rereads them.
-// See journal/bugs/reverted-group-hides-changes.md.
+// If all disks of a group are reverted, its clock goes back below cursors that it has issued, and
+// later skips them. A reversion restarts every replica. So when the clock of some keys rises, their
+// buckets record the times between its old value and the start of the leader's replica, and a
+// window with such a cursor reports them as lost. The gap that starts at 0 is a bucket's
+// `untracked_time`, and the others are its `clock_gaps`. See
+// journal/bugs/reverted-disks-drop-backed-up-records.md.
 
-// Returns the `untracked_time` of keys that have just got the clock, and cannot have been reverted
-// in the last `history_age_ms`.
-CommitTime ComputeUntrackedTime(const GroupState& state, std::uint64_t history_age_ms);
-// Does nothing to a bucket of `range` that has a later time.
-void RaiseUntrackedTime(GroupState& state, const KeyRange& range, CommitTime time);
-// Returns the latest time among the buckets of `range`.
-CommitTime GetUntrackedTime(const GroupState& state, const KeyRange& range);
-// Adds the part of `range` that a window from `min_time` on must reread, if any, as one erasure.
+// Records that the clock of `range` has just risen from `previous_time`, and that its keys cannot
+// have been reverted in the last `history_age_ms`.
+void RecordClockRise(GroupState& state, const KeyRange& range, CommitTime previous_time,
+                     std::uint64_t history_age_ms);
+// Sets the gaps of `handoff` to those of its buckets.
+void CollectClockGaps(const GroupState& state, OutgoingHandoff& handoff);
+// Gives the received buckets of `range` the gaps of their source, and that of the handoff itself.
+void AdoptClockGaps(ApplyContext& context, const KeyRange& range,
+                    const wire::HandoffDecision& decision, std::uint64_t history_age_ms);
+// Adds the part of `range` whose clock has skipped `min_time`, if any, as one loss.
 void AddUntrackedRange(const GroupState& state, const KeyRange& range, CommitTime min_time,
                        std::vector<Removal>& removals);
 

@@ -10,6 +10,8 @@ namespace rpstore::client {
 namespace {
 
 constexpr std::string_view kPrefix = "rpc1.";  // Names the format version.
+constexpr int kHasResumeKey = 1;
+constexpr int kHasAllRecords = 2;
 
 }  // namespace
 
@@ -19,7 +21,8 @@ std::string EncodeCursor(const ChangeCursor& cursor) {
   format::AppendVarint(bytes, cursor.selection_hash);
   format::AppendVarint(bytes, cursor.min_commit_time);
   format::AppendVarint(bytes, cursor.lowest_clock);
-  bytes.push_back(cursor.resume_key ? 1 : 0);
+  bytes.push_back(static_cast<char>((cursor.resume_key ? kHasResumeKey : 0) |
+                                    (cursor.has_all_records ? kHasAllRecords : 0)));
   if (cursor.resume_key) format::AppendSizedBytes(bytes, *cursor.resume_key);
   format::AppendVarint(bytes, ComputeChecksum(bytes));
   return std::string(kPrefix) + absl::WebSafeBase64Escape(bytes);
@@ -35,7 +38,9 @@ Result<ChangeCursor> DecodeCursor(std::string_view text) {
     cursor.selection_hash = reader.ReadVarint();
     cursor.min_commit_time = reader.ReadVarint();
     cursor.lowest_clock = reader.ReadVarint();
-    if (reader.ReadByte() != 0) cursor.resume_key = reader.ReadSizedBytes();
+    const int flags = reader.ReadByte();
+    cursor.has_all_records = (flags & kHasAllRecords) != 0;
+    if ((flags & kHasResumeKey) != 0) cursor.resume_key = reader.ReadSizedBytes();
     // The comparison includes the checksum.
     if (EncodeCursor(cursor) == text) return cursor;
   }

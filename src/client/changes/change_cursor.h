@@ -20,6 +20,8 @@ struct ChangeCursor {
   // Set inside a window: the first undelivered key, and the lowest clock of the pieces so far.
   std::optional<std::string> resume_key;
   CommitTime lowest_clock = 0;  // Zero before the first piece.
+  // For a full backup: the current window has the unchanged records too.
+  bool has_all_records = false;
 
   bool operator==(const ChangeCursor&) const = default;
 };

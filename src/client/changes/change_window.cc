@@ -70,13 +70,18 @@ void AppendInterval(const KeyRange& range, std::vector<KeyInterval>& intervals) 
   intervals.back().to = range.high == GetEndKey() ? std::nullopt : std::optional(range.high);
 }
 
-// Removes the records of `ranges`, which are ascending and disjoint.
-void RemoveRecords(const std::vector<KeyRange>& ranges, std::vector<Record>& records) {
+// Removes the records of `ranges`, which are ascending and disjoint, and returns their keys.
+std::vector<std::string_view> RemoveRecords(const std::vector<KeyRange>& ranges,
+                                            std::vector<Record>& records) {
+  std::vector<std::string_view> keys;
   std::erase_if(records, [&](const Record& record) {
     const auto range = std::ranges::partition_point(
         ranges, [&](const KeyRange& candidate) { return candidate.high <= record.key; });
-    return range != ranges.end() && range->low <= record.key;
+    if (range == ranges.end() || record.key < range->low) return false;
+    keys.push_back(record.key);
+    return true;
   });
+  return keys;
 }
 
 // One window. It scans the changed records, in *spans* that end at that scan's frontier. If a piece
@@ -156,7 +161,7 @@ class ChangeWindow final : public Operation {
     if (replaced_.empty()) return FinishSpan();
     reread_state_ = std::make_shared<WindowState>(state_->MakeRereadState());
     if (IsBugPlanted("window_skips_reread")) return FinishSpan();
-    RemoveRecords(replaced_, changes_.records);
+    changed_keys_ = RemoveRecords(replaced_, changes_.records);
     RereadRanges();
   }
 
@@ -218,7 +223,7 @@ class ChangeWindow final : public Operation {
 
   ChangeBatch AssembleBatch(ScanResult current, const KeyRange& bounds) {
     ChangeBatch batch{.buffers = std::move(current.buffers)};
-    if (!replaced_.empty()) AddRemovals(bounds, batch);
+    if (!replaced_.empty()) AddRemovals(bounds, current.records, batch);
     const auto rest = std::span(changes_.records).subspan(delivered_count_);
     const auto end = std::ranges::lower_bound(rest, bounds.high, {}, &Record::key);
     delivered_count_ += end - rest.begin();
@@ -229,17 +234,28 @@ class ChangeWindow final : public Operation {
     return batch;
   }
 
-  void AddRemovals(const KeyRange& bounds, ChangeBatch& batch) {
+  void AddRemovals(const KeyRange& bounds, const std::vector<Record>& current, ChangeBatch& batch) {
     std::vector<RemovedInterval> removals;
     for (const KeyRange& range : replaced_) {
       if (range.Overlaps(bounds))
         reread_state_->DescribeRemovals(range.Intersect(bounds), removals);
     }
     reread_state_->DropRemovalsBefore(bounds.high);
-    for (const RemovedInterval& removal : removals) {
-      AppendInterval(removal.range, removal.lost_slots.empty() ? batch.erased : batch.lost);
+    for (RemovedInterval& removal : removals) {
+      AppendInterval(removal.range, removal.MayLackUnerasedKey() ? batch.lost : batch.erased);
+      if (!removal.lost_slots.empty()) AddUnchangedKeys(current, removal);
     }
     batch.removals = std::make_shared<const std::vector<RemovedInterval>>(std::move(removals));
+  }
+
+  void AddUnchangedKeys(const std::vector<Record>& current, RemovedInterval& removal) const {
+    for (auto record = std::ranges::lower_bound(current, removal.range.low, {}, &Record::key);
+         record != current.end() && record->key < removal.range.high; ++record) {
+      if (removal.lost_slots.Contains(record->key) &&
+          !std::ranges::binary_search(changed_keys_, record->key)) {
+        removal.unchanged_keys.emplace_back(record->key);
+      }
+    }
   }
 
   void PassToConsumer(ChangeBatch batch, Callback<bool> resume) {
@@ -280,8 +296,9 @@ class ChangeWindow final : public Operation {
   // The current span, which starts at or before `position_`.
   std::string span_end_;
   ScanResult changes_;
-  std::size_t delivered_count_ = 0;  // Of `changes_`.
-  std::vector<KeyRange> replaced_;   // The ranges to reread.
+  std::size_t delivered_count_ = 0;             // Of `changes_`.
+  std::vector<KeyRange> replaced_;              // The ranges to reread.
+  std::vector<std::string_view> changed_keys_;  // That `changes_` had in `replaced_`.
   std::shared_ptr<WindowState> reread_state_;
   Callback<bool> resume_changes_;  // Not set in the span that follows the scan's end.
 };

@@ -28,13 +28,13 @@ std::vector<KeyRegion> TileRange(const CoverageSet& keys, const KeyRange& range)
 
 WindowState WindowState::MakeRereadState() const {
   WindowState state(cursor_, shard_, has_copy_, start_time_);
-  state.is_reread_ = true;
+  state.cursor_.has_all_records = true;
   return state;
 }
 
 void WindowState::FillRequest(TimePoint now, wire::WindowRequest& request) const {
   request.set_min_commit_time(cursor_.min_commit_time);
-  request.set_has_all_records(is_reread_);
+  request.set_has_all_records(cursor_.has_all_records);
   request.set_shard_index(shard_.index);
   request.set_shard_count(shard_.count);
   request.set_elapsed_us((now - start_time_) / std::chrono::microseconds(1));
@@ -57,7 +57,12 @@ Status WindowState::AddPiece(const wire::ScanPiece& piece) {
   if (cursor_.lowest_clock == 0 || window.commit_time() < cursor_.lowest_clock) {
     cursor_.lowest_clock = window.commit_time();
   }
+  if (window.commit_time() < cursor_.min_commit_time && !window.lost().empty())
+    is_cursor_lost_ = true;
   if (!has_copy_) return Status::Ok();
+  if (window.highest_cutoff_us() != 0) {
+    cutoff_ = std::max(cutoff_, Timestamp(std::chrono::microseconds(window.highest_cutoff_us())));
+  }
   const SlotMask slots = ParseRegion(piece.range()).slots;
   for (const wire::Range& range : window.erased()) erased_.Add(FromWire(range), slots);
   for (const wire::Range& range : window.lost()) {
@@ -90,7 +95,8 @@ void WindowState::DescribeRemovals(const KeyRange& range,
                                    std::vector<RemovedInterval>& intervals) const {
   for (const KeyRegion& lost : TileRange(lost_, range)) {
     for (KeyRegion& erased : TileRange(erased_, lost.range)) {
-      intervals.push_back({std::move(erased.range), lost.slots, erased.slots - lost.slots});
+      intervals.push_back(
+          {std::move(erased.range), lost.slots, erased.slots - lost.slots, cutoff_});
     }
   }
 }
@@ -110,7 +116,7 @@ ChangeCursor WindowState::GetResumeCursor(std::string resume_key) const {
 // windows lack also has at least the old minimum, which a lagging replica therefore cannot lower.
 ChangeCursor WindowState::GetNextCursor() const {
   return {cursor_.cluster_id, cursor_.selection_hash,
-          std::max(cursor_.min_commit_time, cursor_.lowest_clock)};
+          std::max(is_cursor_lost_ ? 0 : cursor_.min_commit_time, cursor_.lowest_clock)};
 }
 
 }  // namespace rpstore::client

@@ -23,7 +23,7 @@ class WindowState {
   // again, since a loss after the first scan's piece also explains an absent record.
   WindowState MakeRereadState() const;
 
-  bool is_incremental() const { return cursor_.min_commit_time != 0 && !is_reread_; }
+  bool is_incremental() const { return cursor_.min_commit_time != 0 && !cursor_.has_all_records; }
   void FillRequest(TimePoint now, wire::WindowRequest& request) const;
   // Call it for each piece that may cover a key. An error ends the window.
   Status AddPiece(const wire::ScanPiece& piece);
@@ -46,11 +46,12 @@ class WindowState {
   const Shard shard_;
   const bool has_copy_;
   const TimePoint start_time_;
-  bool is_reread_ = false;
-  CoverageSet removed_;  // Removals of all kinds, widened to all slots.
-  CoverageSet erased_;   // Without hulls.
+  bool is_cursor_lost_ = false;  // A group's clock has gone back below it.
+  CoverageSet removed_;          // Removals of all kinds, widened to all slots.
+  CoverageSet erased_;           // Without hulls.
   CoverageSet lost_;
-  std::size_t added_bytes_ = 0;  // Of removals, since the last DropRemovalsBefore.
+  Timestamp cutoff_ = Timestamp::min();  // The highest of the pieces.
+  std::size_t added_bytes_ = 0;          // Of removals, since the last DropRemovalsBefore.
 };
 
 }  // namespace rpstore::client

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/cluster_version.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::admin {
@@ -30,6 +31,8 @@ class RepairPlanner {
     }
     for (OwnershipChange& change : changes_) {
       change.request.mutable_command()->set_recovery_time(highest_clock);
+      if (change.loss_request)
+        change.loss_request->mutable_command()->set_recovery_time(highest_clock);
     }
     return std::move(changes_);
   }
@@ -55,9 +58,21 @@ class RepairPlanner {
         const BucketDescriptor& older = bucket.epoch <= earlier->epoch ? bucket : *earlier;
         ToWire(BucketDescriptor{shared.range, older.epoch, older.group, shared.slots},
                *AddChange(older.group, "deleted its copy of", shared).mutable_release());
+        PlanLoss((&older == &bucket ? *earlier : bucket).group, shared);
       }
       earlier_buckets.push_back(&bucket);
     }
+  }
+
+  // Adds to the last change.
+  void PlanLoss(GroupId owner, const KeyRegion& region) {
+    // Compatibility with 0.7.0: it stops at the command.
+    const ClusterVersion version{groups_.at(owner)->GetBestReplica().cluster_version()};
+    if (version < ClusterVersion::kRelease08) return;
+    wire::HandoffRequest& request = changes_.back().loss_request.emplace();
+    request.set_target(ToInteger(owner));
+    ToWire(BucketDescriptor{region.range, Epoch{}, owner, region.slots},
+           *request.mutable_command()->mutable_mark_lost());
   }
 
   // Decides a handoff that `target` has open although its source does not know of it.

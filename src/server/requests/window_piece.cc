@@ -13,6 +13,7 @@ void FillWindowPiece(ClusterId cluster_id, const PinnedInterval& interval, const
                      wire::WindowPiece& piece) {
   piece.set_cluster_id(ToInteger(cluster_id));
   piece.set_commit_time(interval.commit_time);
+  piece.set_highest_cutoff_us(interval.past_cutoff_us);
   for (const Removal& removal : interval.removals) {
     if (!removal.range.Overlaps(covered)) continue;
     wire::Range* message = removal.is_lost     ? piece.add_lost()

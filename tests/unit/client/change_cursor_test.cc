@@ -17,6 +17,7 @@ TEST(ChangeCursorTest, SurvivesEncodingAndDetectsEveryChangedCharacter) {
       cursor.resume_key = std::string(random() % 40, static_cast<char>(random()));
       cursor.lowest_clock = random() & kMaxCommitTime;
     }
+    cursor.has_all_records = round % 3 == 0;
     const std::string text = EncodeCursor(cursor);
     ASSERT_EQ(DecodeCursor(text), cursor);
     for (std::size_t index = 0; index < text.size(); ++index) {
