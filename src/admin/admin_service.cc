@@ -95,6 +95,10 @@ std::string AnswerPing(const NodeContext& context, const Result<nlohmann::json>&
   nlohmann::json result = {
       {"cluster_id", FormatHexId(membership.cluster_id())},
       {"cluster_version", GetClusterVersionName(membership.version_gate().version())}};
+  if (arguments && arguments->contains("includes_time")) {
+    result["time_us"] =
+        context.runtime.GetWallTime().time_since_epoch() / std::chrono::microseconds(1);
+  }
   const ClusterSettings& settings = membership.settings();
   const std::string digest = fmt::format("{:016x}", settings.revocation_digest);
   if (!arguments || !arguments->contains("revocation_digest")) return admin::FormatJson(result);

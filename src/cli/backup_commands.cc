@@ -7,9 +7,8 @@
 #include "cli/chain_commands.h"
 #include "cli/connection_flags.h"
 #include "cli/console.h"
-#include "cli/operator/admin_client.h"
+#include "cli/expired_records.h"
 #include "cli/range_flags.h"
-#include "membership/cluster_settings.h"
 #include "transfer/backup.h"
 #include "transfer/bulk_writer.h"
 #include "transfer/change_format.h"
@@ -19,6 +18,12 @@
 
 namespace rpstore {
 namespace {
+
+// A chain's run and its restore cannot resume, so by default they outlast a longer outage.
+std::optional<std::chrono::milliseconds> GetChainTimeout(const Command& command) {
+  if (command.HasOption("--timeout")) return std::nullopt;
+  return std::chrono::minutes(1);
+}
 
 std::string DescribeBackup(const BackupSummary& summary) {
   return fmt::format("{} records in {} parts, begun at {}{}{}", summary.record_count,
@@ -31,6 +36,7 @@ struct BackupArguments {
   std::optional<std::string> shard;
   bool is_incremental = false;
   ByteSize part_size{BackupOptions().part_bytes};
+  std::optional<std::chrono::milliseconds> chain_timeout;
 };
 
 Status RunBackup(Client& client, const BackupArguments& arguments) {
@@ -38,9 +44,10 @@ Status RunBackup(Client& client, const BackupArguments& arguments) {
   if (!shard) return shard.error();
   const Result<BackupTarget> target = OpenBackupTarget(arguments.target);
   if (!target) return target.error();
+  const chain::RunOptions run_options{*shard, arguments.is_incremental, arguments.part_size.bytes,
+                                      arguments.chain_timeout};
   if (target->has_chain || arguments.shard || arguments.is_incremental) {
-    return RunChainBackup(client, *target->store,
-                          {*shard, arguments.is_incremental, arguments.part_size.bytes});
+    return RunChainBackup(client, *target->store, run_options);
   }
   const auto report_resume = [](const BackupSummary& summary) {
     PrintDiagnostic(fmt::format("Resuming a backup of {}", DescribeBackup(summary)));
@@ -48,7 +55,11 @@ Status RunBackup(Client& client, const BackupArguments& arguments) {
   const Result<BackupSummary> summary =
       CreateBackup(client, arguments.target,
                    {arguments.part_size.bytes, report_resume, ProgressPrinter("copied")});
-  if (!summary) return summary.error();
+  if (!summary) {
+    const Result<BackupTarget> reopened = OpenBackupTarget(arguments.target);
+    const bool has_chain_begun = reopened && reopened->has_chain;
+    return has_chain_begun ? RunChainBackup(client, *target->store, run_options) : summary.error();
+  }
   fmt::print("Backup complete: {}\n", DescribeBackup(*summary));
   return Status::Ok();
 }
@@ -63,26 +74,11 @@ struct RestoreArguments {
   std::optional<std::string> as_of;
   Base64Bounds base64_bounds;
   SlotMaskOption slot_mask;
+  std::string lost_records;
+  std::optional<std::chrono::milliseconds> chain_timeout;
   bool verify_only = false;
   RestoreOptions options;
 };
-
-Status ReportExpiredRecords(Client& client, const RestoreSummary& summary) {
-  if (summary.expired_count == 0) return Status::Ok();
-  RP_RETURN_IF_ERROR(WriteChangeSummary(fmt::format(
-      "Skipped {} records older than the retention cutoff, with times up to {}\n",
-      summary.expired_count, FormatTimestamp(summary.latest_expired_time, absl::UTCTimeZone()))));
-  nlohmann::json values;
-  if (const Status status = CallAdmin(client, "config-get", {}, values); !status.ok()) {
-    return status.AddContext("cannot compare the skipped records with `retention`");
-  }
-  const std::string period = values.value("retention", "none");
-  ClusterSettings settings;
-  RP_RETURN_IF_ERROR(settings.SetValue("retention", period));
-  RP_RETURN_IF_ERROR(CheckExpiredRecords(summary, settings.retention, GetCurrentTime()));
-  return WriteChangeSummary(fmt::format(
-      "`retention` is {}. To restore them too, lengthen it and repeat the command\n", period));
-}
 
 Status ReportRestore(Client& client, const RestoreSummary& summary) {
   if (!summary.failed_part) {
@@ -233,18 +229,15 @@ Status ResolveRestoreArguments(const RestoreArguments& arguments, PointRestoreAr
   const ScanOptions& options = scan->options;
   resolved.selection = {
       {options.from, options.to.value_or(GetEndKey())}, options.routes, *shard, *slots};
-  resolved.overwrite = arguments.options.overwrite;
+  resolved.options.overwrite = arguments.options.overwrite;
+  resolved.options.timeout = arguments.chain_timeout;
+  if (!arguments.lost_records.empty()) {
+    resolved.options.lost_record_policy = arguments.lost_records == "restore"
+                                              ? chain::LostRecordPolicy::kRestore
+                                              : chain::LostRecordPolicy::kSkip;
+  }
   resolved.verify_only = arguments.verify_only;
   return Status::Ok();
-}
-
-Status RestorePoint(Client& client, ObjectStore& store, const PointRestoreArguments& arguments) {
-  const Result<RestoreSummary> summary = RunPointRestore(client, store, arguments);
-  if (!summary) return summary.error();
-  Status status = summary->error;
-  if (status.ok()) status = ReportExpiredRecords(client, *summary);
-  if (status.ok()) status = MakeConflictStatus(summary->conflict_count);
-  return summary->may_have_stored ? MakePartialWriteStatus(status) : status;
 }
 
 Status RestorePlainBackup(Client& client, const RestoreArguments& arguments,
@@ -292,7 +285,7 @@ Status RunRestore(Client& client, const RestoreArguments& arguments) {
     const Result<VerifiedBackup> backup = OpenBackup(arguments.target, resolved.selection.range);
     if (!backup) return backup.error();
   }
-  return RestorePoint(client, *target->store, resolved);
+  return RunPointRestore(client, *target->store, resolved);
 }
 
 void AddBackupCommand(Command command) {
@@ -304,7 +297,10 @@ void AddBackupCommand(Command command) {
                     "I/N: only the routes of part I of N, counting from 0");
   command.AddOption("--part-size", &arguments->part_size,
                     "Uncompressed size of each file, up to 1GiB");
-  SetClientAction(command, [arguments](Client& client) { return RunBackup(client, *arguments); });
+  SetClientAction(command, [arguments, command](Client& client) {
+    arguments->chain_timeout = GetChainTimeout(command);
+    return RunBackup(client, *arguments);
+  });
 }
 
 void AddRestoreCommand(Command command) {
@@ -327,9 +323,14 @@ void AddRestoreCommand(Command command) {
                     "Resume a plain backup's restore at this part");
   command.AddFlag("--overwrite", &arguments->options.overwrite,
                   "Replace the values of existing keys");
+  command.AddChoice("--lost-records", &arguments->lost_records, {"restore", "skip"},
+                    "What to do with a chain's records that the cluster had lost or expired");
   command.AddFlag("--verify-only", &arguments->verify_only,
                   "Check the backup without contacting a cluster");
-  SetClientAction(command, [arguments](Client& client) { return RunRestore(client, *arguments); });
+  SetClientAction(command, [arguments, command](Client& client) {
+    arguments->chain_timeout = GetChainTimeout(command);
+    return RunRestore(client, *arguments);
+  });
 }
 
 void AddBackupCommands(Command& root) {

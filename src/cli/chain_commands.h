@@ -11,7 +11,7 @@ namespace rpstore {
 
 struct BackupTarget {
   std::unique_ptr<ObjectStore> store;
-  bool has_chain = false;  // It is in S3 or has runs. Otherwise it may hold a plain backup.
+  bool has_chain = false;  // It is in S3 or Catalog::IsChain. Otherwise it may hold a plain backup.
 };
 
 // Opens a directory or an s3:// URL.
@@ -22,12 +22,11 @@ Status RunChainBackup(Client& client, ObjectStore& store, chain::RunOptions opti
 struct PointRestoreArguments {
   chain::Selection selection;
   std::optional<Timestamp> as_of;
-  bool overwrite = false;
+  chain::PointRestoreOptions options;
   bool verify_only = false;
 };
 
-// Restores a point and prints what changed. Returns the writes, whose refusals it does not report.
-Result<RestoreSummary> RunPointRestore(Client& client, ObjectStore& store,
-                                       const PointRestoreArguments& arguments);
+// Restores a point and prints what changed.
+Status RunPointRestore(Client& client, ObjectStore& store, const PointRestoreArguments& arguments);
 
 }  // namespace rpstore

@@ -90,6 +90,13 @@ std::string GetPartName(std::uint64_t index) {
   return fmt::format("{}{:08}{}", kPartPrefix, index, kPartSuffix);
 }
 
+tl::unexpected<Status> MakeChainGuardError(const std::string& directory) {
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{0} belongs to a backup chain, but its subdirectory runs has no finished run; "
+                   "copy the subdirectories too, or delete {0}/{1} to do without the later points",
+                   directory, kChainGuardName);
+}
+
 Status ValidatePartSize(std::uint64_t part_bytes) {
   if (part_bytes > 0 && part_bytes <= kMaxBackupPartBytes) return Status::Ok();
   return MakeStatus(StatusCode::kInvalidArgument, "--part-size is {}; the limit is 1B to {}",
@@ -103,6 +110,7 @@ tl::unexpected<Status> MakeUnreadableError(const Status& cause) {
 Result<BackupPrefix> VerifyParts(const std::string& directory) {
   const auto names = GetPosixFileSystem().ListDirectory(directory);
   if (!names) return MakeUnreadableError(names.error());
+  if (std::ranges::count(*names, kChainGuardName) > 0) return MakeChainGuardError(directory);
   const std::uint64_t part_count = std::ranges::count_if(*names, IsPartName);
   BackupPrefix prefix;
   for (std::uint64_t index = 0; index < part_count; ++index) {

@@ -48,6 +48,12 @@ inline constexpr std::uint64_t kDefaultBackupPartBytes = std::uint64_t{64} << 20
 
 inline constexpr std::uint32_t kBackupFormatVersion = 1;
 
+// Every chain has this file at its root. All releases count it as a part, and so refuse to read or
+// write a plain backup there.
+inline constexpr std::string_view kChainGuardName = "part-99999999.rpbackup";
+
+// Returns the error for a `directory` that has kChainGuardName, but no finished run.
+tl::unexpected<Status> MakeChainGuardError(const std::string& directory);
 // Returns the file name of a part.
 std::string GetPartName(std::uint64_t index);
 // Returns kInvalidArgument unless `part_bytes` is a valid --part-size.

@@ -1,7 +1,5 @@
 #include "transfer/current_records.h"
 
-#include <thread>
-
 #include "base/shard_filter.h"
 
 namespace rpstore {
@@ -23,6 +21,7 @@ CurrentRecordsEnd StreamCurrentRecords(Client& client, const ChangeOptions& sele
   // Compatibility with 0.6.0: windows are refused until the upgrade is finalized.
   const ScanEnd scan = client.ScanStream({.from = resume_key,
                                           .to = selection.to,
+                                          .timeout = selection.timeout,
                                           .require_time = selection.require_time,
                                           .routes = selection.routes},
                                          [&](ScanResult batch) {
@@ -32,16 +31,6 @@ CurrentRecordsEnd StreamCurrentRecords(Client& client, const ChangeOptions& sele
                                            return deliver(std::move(batch));
                                          });
   return {scan.status, resume_key};
-}
-
-bool StreamRetries::WaitToRetry(const Status& status) {
-  constexpr int kMaxRetries = 8;
-  constexpr std::chrono::milliseconds kFirstDelay{10};
-  const StatusCode code = status.code();
-  if (code != StatusCode::kUnavailable && code != StatusCode::kOverloaded) return false;
-  if (failure_count_ == kMaxRetries) return false;
-  std::this_thread::sleep_for(kFirstDelay * (1 << failure_count_++));
-  return true;
 }
 
 }  // namespace rpstore

@@ -18,15 +18,4 @@ struct CurrentRecordsEnd {
 CurrentRecordsEnd StreamCurrentRecords(Client& client, const ChangeOptions& selection,
                                        const std::function<bool(ScanResult)>& consume);
 
-// Decides whether to resume a stream that has failed.
-class StreamRetries {
- public:
-  void NoteProgress() { failure_count_ = 0; }
-  // Returns true, after a delay, if `status` is transient and few attempts have made no progress.
-  bool WaitToRetry(const Status& status);
-
- private:
-  int failure_count_ = 0;
-};
-
 }  // namespace rpstore

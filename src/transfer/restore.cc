@@ -57,6 +57,11 @@ void AddPartSummary(const RestoreSummary& part, RestoreSummary& total) {
 
 }  // namespace
 
+void RestoreSummary::CountExpiredRecord(Timestamp time) {
+  ++expired_count;
+  latest_expired_time = std::max(latest_expired_time, time);
+}
+
 Status RestoreSummary::CountRefusal(std::string_view key, const Status& failure) {
   if (failure.code() == StatusCode::kAlreadyExists) {
     ++conflict_count;
@@ -64,8 +69,7 @@ Status RestoreSummary::CountRefusal(std::string_view key, const Status& failure)
   }
   const std::optional<DecodedKey> decoded = DecodeKey(key);
   if (!failure.IsKeyExpired() || !decoded) return failure;
-  ++expired_count;
-  latest_expired_time = std::max(latest_expired_time, decoded->time);
+  CountExpiredRecord(decoded->time);
   return Status::Ok();
 }
 

@@ -30,6 +30,7 @@ struct RestoreSummary {
   Status error;  // The counts then end before `failed_part`.
   bool may_have_stored = false;
 
+  void CountExpiredRecord(Timestamp time);
   // Counts the write of `key` if `failure` is a conflict or a refusal as expired. Otherwise returns
   // `failure`.
   Status CountRefusal(std::string_view key, const Status& failure);

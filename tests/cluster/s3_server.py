@@ -57,7 +57,7 @@ class FaultProxy(ThreadingHTTPServer):
 
     None; "refuse", for status 503; "cut_request", which forwards half of the body;
     "cut_response", which forwards the request and half of the response; "corrupt", which changes
-    a byte of the request's body.
+    a byte of the request's body; "ExpiredToken" or "OperationAborted", for that error code.
     """
 
     def __init__(self, target_port: int, tls: ssl.SSLContext | None = None) -> None:
@@ -84,6 +84,10 @@ class _ProxyHandler(BaseHTTPRequestHandler):
         fault = self.server.choose_fault(self.command, self.path)
         if fault == "refuse":
             self.send_error(503)
+            return
+        if fault in ("ExpiredToken", "OperationAborted"):
+            content = f"<Error><Code>{fault}</Code></Error>".encode()
+            self.wfile.write(b"HTTP/1.1 400 -\r\nConnection: close\r\n\r\n" + content)
             return
         if fault == "corrupt" and body:
             body = bytes([body[0] ^ 1]) + body[1:]

@@ -188,7 +188,7 @@ def test_chain_keeps_the_records_that_a_repair_lost(start_cluster, tmp_path):
     cluster, records = lose_backed_up_records(start_cluster, tmp_path / "chain")
     result = cluster.run_command("backup", tmp_path / "chain", "--incremental")
     assert "keeps their older records" in result.stderr
-    cluster.run_command("restore", tmp_path / "chain")
+    cluster.run_command("restore", tmp_path / "chain", "--lost-records", "restore")
     assert scan_records(cluster) == records
 
 
@@ -203,8 +203,8 @@ def test_new_chain_replaces_one_that_holds_lost_records(start_cluster, tmp_path)
 
     cluster.run_command("backup", old, "--incremental")
     assert "lost intervals" in list_points(old)[-1][5]
-    assert "records that the cluster lacked" in run_rpstore("restore", old, "--verify-only").stderr
-    cluster.run_command("restore", old)
+    assert "that the cluster had lost" in run_rpstore("restore", old, "--verify-only").stderr
+    cluster.run_command("restore", old, "--lost-records", "restore")
     cluster.run_command("backup", old, "--incremental")
     assert run_rpstore("restore", old, "--verify-only").stderr == ""
     for index in range(2):

@@ -10,7 +10,7 @@ import threading
 
 import pytest
 
-from harness import run_rpstore
+from harness import NamespaceNetwork, get_binary_path, run_rpstore
 from record_files import import_records, make_records, scan_records
 from s3_server import (ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, WEED_PATH, FaultProxy,
                        run_seaweedfs)
@@ -121,6 +121,23 @@ def test_corrupted_upload_is_refused(shared_cluster, proxy, monkeypatch):
     assert "holds no backup" in run_rpstore("list-backups", target).stderr
 
 
+@pytest.mark.parametrize("error_code", ["ExpiredToken", "OperationAborted"])
+def test_refused_read_is_no_damage(shared_cluster, proxy, error_code):
+    target = f"s3://{BUCKET}/{error_code}"
+    shared_cluster.run_command("backup", target)
+    proxy.choose_fault = lambda method, path: error_code if path.endswith(".rprun") else None
+    for result in (run_rpstore("list-backups", target),
+                   shared_cluster.run_command("restore", target, "--verify-only", check=False),
+                   shared_cluster.run_command("backup", target, "--incremental", check=False)):
+        assert result.returncode == 3 and "damaged" not in result.stdout + result.stderr
+
+
+def test_run_that_no_listing_shows_fails(shared_cluster):
+    """SeaweedFS stores a backslash as a slash."""
+    result = shared_cluster.run_command("backup", f"s3://{BUCKET}/back\\slash", check=False)
+    assert result.returncode == 3 and "lacks the marker" in result.stderr
+
+
 def test_listing_of_several_pages_is_whole(shared_cluster, s3_port):
     target = f"s3://{BUCKET}/long"
     shared_cluster.run_command("backup", target)
@@ -165,4 +182,17 @@ def test_https_needs_a_trusted_certificate(shared_cluster, s3_port, tmp_path, mo
         monkeypatch.setenv("AWS_CA_BUNDLE", str(certificate_path))
         shared_cluster.run_command("backup", f"s3://{BUCKET}/tls")
         assert [point[5] for point in list_points(f"s3://{BUCKET}/tls")] == ["complete"]
+        if not NamespaceNetwork.is_permitted():
+            pytest.skip("the rest needs user namespaces")
+
+        # The system trusts the server's certificate, and the bundle only another one.
+        subprocess.run(["openssl", "rehash", tmp_path], check=True)
+        subprocess.run(["openssl", "req", "-x509", "-key", key_path, "-subj", "/CN=other",
+                        "-out", tmp_path / "other.pem"], check=True)
+        monkeypatch.setenv("AWS_CA_BUNDLE", str(tmp_path / "other.pem"))
+        listing = subprocess.run(
+            ["unshare", "--map-root-user", "--mount", "sh", "-c",
+             'mount --bind "$0" /etc/ssl/certs && exec "$@"', tmp_path, get_binary_path(),
+             "list-backups", f"s3://{BUCKET}/tls"], capture_output=True, text=True)
+        assert listing.returncode == 2 and "certificate" in listing.stderr
         server.shutdown()

@@ -44,9 +44,12 @@ class MemoryObjectStore final : public ObjectStore {
   Result<std::vector<std::string>> List(const std::string& directory) override {
     const std::lock_guard lock(mutex_);
     if (Status status = CountCall(); !status.ok()) return MakeError(std::move(status));
+    const std::string prefix = directory.empty() ? "" : directory + "/";
     std::vector<std::string> names;
     for (const auto& [path, bytes] : files_) {
-      if (path.starts_with(directory + "/")) names.push_back(path.substr(directory.size() + 1));
+      if (path.starts_with(prefix) && path.find('/', prefix.size()) == std::string::npos) {
+        names.push_back(path.substr(prefix.size()));
+      }
     }
     return names;
   }

@@ -3,14 +3,24 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.h"
+#include "transfer/backup_format.h"
 #include "transfer/time_parsing.h"
 
 namespace rpstore::chain {
 namespace {
 
 constexpr std::size_t kMaxNamedShards = 16;
+
+std::string FormatUtc(Timestamp time) { return FormatTimestamp(time, absl::UTCTimeZone()); }
+
+// Unlike a file of a chain, a target that cannot be listed may have a wrong name.
+tl::unexpected<Status> MakeListError(const Status& cause) {
+  return cause.code() == StatusCode::kInvalidArgument ? MakeUnreadableError(cause)
+                                                      : MakeReadError(cause);
+}
 
 // Of two concurrent runs of one shard, the one that began later has more of the writes.
 bool IsOlder(const RunName& left, const RunName& right) {
@@ -23,22 +33,27 @@ bool HasRunStartedAfter(const Point& point, Timestamp time) {
                              [time](const auto& entry) { return entry.second.start_time > time; });
 }
 
+// Returns the end of the finished run `name` as a part of point `number`.
+Timestamp GetEndTimeInPoint(const RunName& name, std::uint32_t number) {
+  const std::uint32_t later_point_count =
+      name.end->last_point - std::min(name.end->last_point, number);
+  return name.end->time - std::chrono::microseconds(later_point_count);
+}
+
 // `points` are complete, ascending and not empty.
 Result<Point> SelectPoint(const std::vector<Point>& points, Timestamp as_of,
                           const std::string& location) {
-  const auto format_time = [](Timestamp time) {
-    return FormatTimestamp(time, absl::UTCTimeZone());
-  };
   // A listed time names its point, whatever the times of the others are.
   auto found = std::find_if(points.rbegin(), points.rend(),
                             [as_of](const Point& point) { return point.GetEndTime() == as_of; });
   if (found != points.rend()) return *found;
-  found = std::find_if(points.rbegin(), points.rend(),
-                       [as_of](const Point& point) { return point.GetEndTime() < as_of; });
+  found = std::find_if(points.rbegin(), points.rend(), [as_of](const Point& point) {
+    return point.GetEndTime() < as_of && as_of < point.replacement_time.value_or(Timestamp::max());
+  });
   if (found == points.rend()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "--as-of is {}, but the first complete point of {} ended at {}",
-                     format_time(as_of), location, format_time(points.front().GetEndTime()));
+                     FormatUtc(as_of), location, FormatUtc(points.front().GetEndTime()));
   }
   const auto earlier = std::find_if(found + 1, points.rend(), [as_of](const Point& point) {
     return HasRunStartedAfter(point, as_of);
@@ -49,8 +64,8 @@ Result<Point> SelectPoint(const std::vector<Point>& points, Timestamp as_of,
       "--as-of is ambiguous, because a backup machine's clock was wrong: point {} of {} "
       "ended at {}, but the earlier point {} at {}; pass the exact time of a point, as "
       "`list-backups` prints it",
-      found->number, location, format_time(found->GetEndTime()), earlier->number,
-      format_time(earlier->GetEndTime()));
+      found->number, location, FormatUtc(found->GetEndTime()), earlier->number,
+      FormatUtc(earlier->GetEndTime()));
 }
 
 }  // namespace
@@ -63,7 +78,7 @@ Timestamp Point::GetStartTime() const {
 
 Timestamp Point::GetEndTime() const {
   Timestamp time = Timestamp::min();
-  for (const auto& [index, run] : runs) time = std::max(time, run.end->time);
+  for (const auto& [index, run] : runs) time = std::max(time, GetEndTimeInPoint(run, number));
   return time;
 }
 
@@ -77,9 +92,16 @@ std::string Point::DescribeMissingShards() const {
 }
 
 Result<Catalog> Catalog::List(ObjectStore& store) {
+  // The root comes first, since its guard is written after the manifest of a plain backup.
+  const auto root_names = store.List("");
+  if (!root_names) return MakeListError(root_names.error());
   const auto file_names = store.List(std::string(kRunDirectory));
-  if (!file_names) return MakeReadError(file_names.error());
+  if (!file_names) return MakeListError(file_names.error());
   Catalog catalog(store);
+  for (const std::string& file_name : *root_names) {
+    if (file_name == kChainGuardName) catalog.has_chain_guard_ = true;
+    if (file_name == GetPartName(0)) catalog.has_plain_parts_ = true;
+  }
   for (const std::string& file_name : *file_names) {
     if (const auto name = RunName::Parse(file_name)) catalog.names_.push_back(*name);
   }
@@ -89,12 +111,28 @@ Result<Catalog> Catalog::List(ObjectStore& store) {
 
 Result<Catalog> Catalog::ListWithPlainBackup(ObjectStore& store) {
   Result<Catalog> catalog = List(store);
-  if (!catalog || !catalog->names_.empty()) return catalog;
+  if (!catalog || !catalog->has_plain_parts_ || catalog->HasFinishedRun()) return catalog;
+  if (catalog->has_chain_guard_) return MakeChainGuardError(store.GetLocation(""));
   Result<std::optional<Run>> run = ReadPlainBackup(store);
   if (!run) return MakeError(run.error());
   if (*run) catalog->names_.push_back((*run)->name);
+  std::ranges::sort(catalog->names_, IsOlder);
   catalog->plain_backup_ = std::move(*run);
   return catalog;
+}
+
+bool Catalog::HasFinishedRun() const {
+  return std::ranges::any_of(names_, [](const RunName& name) { return name.end.has_value(); });
+}
+
+bool Catalog::Contains(const RunName& name) const {
+  const auto [first, end] = std::equal_range(names_.begin(), names_.end(), name, IsOlder);
+  return std::any_of(first, end,
+                     [&](const RunName& other) { return other.Format() == name.Format(); });
+}
+
+bool Catalog::HasUnlistedParts() const {
+  return has_plain_parts_ && std::ranges::none_of(names_, &RunName::IsPlainBackup);
 }
 
 Status Catalog::CheckRunFits(const RunName& name) const {
@@ -119,18 +157,31 @@ std::vector<Point> Catalog::ListPoints() const {
       points.try_emplace(number, Point{number, name.shard.count});
     }
   }
-  for (const RunName& name : names_) {
-    if (!name.end) continue;
-    auto entry = points.find(name.first_point);
-    for (; entry != points.end() && entry->first <= name.end->last_point; ++entry) {
-      entry->second.runs[name.shard.index] = name;
-    }
-    // An older run that finished later must not take the shard back to its state.
-    while (entry != points.end() && entry->second.runs.erase(name.shard.index) > 0) ++entry;
-  }
+  // Adding the runs in the order of their ends passes through every state that a run has reported.
+  std::vector<RunName> runs;
+  std::ranges::copy_if(names_, std::back_inserter(runs),
+                       [](const RunName& name) { return name.end.has_value(); });
+  std::ranges::stable_sort(runs, {}, [](const RunName& name) { return name.end->time; });
+  std::map<std::uint32_t, std::set<RunName, decltype(&IsOlder)>> added_runs;  // By shard index.
   std::vector<Point> result;
-  result.reserve(points.size());
+  for (const RunName& name : runs) {
+    auto& shard_runs = added_runs.try_emplace(name.shard.index, IsOlder).first->second;
+    // An older run that finished later must not take the shard back to its state.
+    const auto newer = std::next(shard_runs.insert(name).first);
+    const auto end = newer == shard_runs.end() ? points.end() : points.find(newer->first_point);
+    for (auto entry = points.find(name.first_point); entry != end; ++entry) {
+      auto& [number, point] = *entry;
+      const bool is_joined = number <= name.end->last_point;
+      if (!is_joined && !point.runs.contains(name.shard.index)) break;
+      if (point.IsComplete()) {
+        result.emplace_back(point).replacement_time = GetEndTimeInPoint(name, number);
+      }
+      point.runs.erase(name.shard.index);
+      if (is_joined) point.runs.emplace(name.shard.index, name);
+    }
+  }
   for (auto& [number, point] : points) result.push_back(std::move(point));
+  std::ranges::stable_sort(result, {}, &Point::number);
   return result;
 }
 
@@ -150,13 +201,26 @@ Result<Point> Catalog::FindPoint(std::optional<Timestamp> as_of) const {
   }
   std::vector<Point> points = chain.ListPoints();
   const Point newest = points.back();
-  std::erase_if(points, [](const Point& point) { return !point.IsComplete(); });
+  std::erase_if(points, [&](const Point& point) {
+    return !point.IsComplete() || (point.replacement_time && !as_of);
+  });
   if (points.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "{} has no complete point: point {} is incomplete without {}", location,
                      newest.number, newest.DescribeMissingShards());
   }
-  return as_of ? SelectPoint(points, *as_of, location) : points.back();
+  if (!as_of) return points.back();
+  Result<Point> point = SelectPoint(points, *as_of, location);
+  if (!point || !point->HasUnknownEnd() || point->GetEndTime() == *as_of ||
+      std::ranges::any_of(names_, [&](const RunName& name) {
+        return name.first_point > point->number && name.start_time <= *as_of;
+      })) {
+    return point;
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "point 1 of {} has not recorded its end, and may have writes from after "
+                   "--as-of; to restore it anyway, pass its start, --as-of {}",
+                   location, FormatUtc(point->GetEndTime()));
 }
 
 std::optional<RunName> Catalog::FindLatestRun(std::uint32_t shard_index) const {
@@ -178,7 +242,7 @@ std::uint32_t Catalog::ChoosePoint(std::uint32_t shard_index) const {
 }
 
 Result<Run> Catalog::ReadRun(const RunName& name) const {
-  if (plain_backup_) return *plain_backup_;
+  if (plain_backup_ && name.IsPlainBackup()) return *plain_backup_;
   return chain::ReadRun(*store_, name);
 }
 

@@ -13,6 +13,7 @@ struct RunOptions {
   Shard shard;
   bool is_incremental = false;
   std::uint64_t part_bytes = kDefaultBackupPartBytes;
+  std::optional<std::chrono::milliseconds> timeout;  // Without progress. The client's if not set.
   std::function<void(const std::string&)> report_note = [](const std::string&) {};
   std::function<void(std::uint64_t record_count)> report_progress = [](std::uint64_t) {};
 };
@@ -23,6 +24,7 @@ struct RunSource {
   // Like Client::ReadChanges.
   std::function<ChangeEnd(ChangeOptions, const std::function<bool(ChangeBatch)>&)> read_changes;
   std::function<Timestamp()> get_time;
+  Timestamp::duration clock_lag{};  // See ClusterContact.
 };
 
 // `client` must outlive the result.
@@ -34,7 +36,7 @@ struct RunSummary {
 };
 
 // Adds one run to the chain in `store`, or starts a chain. An incremental run with no run to follow
-// is a full one. A run that fails or is killed changes no point.
+// is a full one. A run changes no point unless all its files are written.
 Result<RunSummary> AddRun(ObjectStore& store, const RunSource& source, const RunOptions& options);
 
 }  // namespace rpstore::chain

@@ -33,7 +33,7 @@ Timestamp ToTimestamp(std::uint64_t microseconds) {
 // Appends the part `file`, as one chunk, to `run`. Returns whether it is the last.
 Result<bool> AddPlainPart(const std::string& location, std::string_view file, Run& run) {
   const auto payload = DecodeCheckedFile(location, kBackupFormatVersion, file);
-  if (!payload) return MakeReadError(payload.error());
+  if (!payload) return MakeUnreadableError(payload.error());
   wire::RunManifest& manifest = run.manifest;
   const int index = manifest.chunks_size();
   wire::BackupPart part;
@@ -85,9 +85,16 @@ std::uint64_t Run::CountBytes() const {
 }
 
 tl::unexpected<Status> MakeReadError(const Status& cause) {
-  const bool is_connection_error =
-      cause.code() == StatusCode::kUnavailable || cause.code() == StatusCode::kPermissionDenied;
-  return is_connection_error ? MakeError(cause) : MakeUnreadableError(cause);
+  switch (cause.code()) {
+    case StatusCode::kNotFound:
+    case StatusCode::kCorruption:
+    case StatusCode::kIoError:
+      return MakeUnreadableError(cause);
+    case StatusCode::kInvalidArgument:  // A refused request says nothing about the file.
+      return MakeError(StatusCode::kUnavailable, "{}", cause.message());
+    default:
+      return MakeError(cause);
+  }
 }
 
 Result<Run> ReadRun(ObjectStore& store, const RunName& name) {
@@ -95,7 +102,7 @@ Result<Run> ReadRun(ObjectStore& store, const RunName& name) {
   const Result<Slice> file = store.Read(name.GetPath(), std::nullopt);
   if (!file) return MakeReadError(file.error());
   const auto payload = DecodeCheckedFile(location, kManifestFormatVersion, file->view());
-  if (!payload) return MakeReadError(payload.error());
+  if (!payload) return MakeUnreadableError(payload.error());
   Run run{name};
   if (run.manifest.ParseFromArray(payload->data(), static_cast<int>(payload->size())) &&
       run.manifest.name() == name.Format() && DoChunksTileKeySpace(run)) {

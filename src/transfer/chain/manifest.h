@@ -35,7 +35,8 @@ Status WriteManifest(ObjectStore& store, const Run& run);
 // Describes the plain backup at the root of `store` as a full run of point 1, by reading all of it.
 // Returns nothing if there is none.
 Result<std::optional<Run>> ReadPlainBackup(ObjectStore& store);
-// Returns the error for a file of a chain that cannot be read because of `cause`.
+// Returns the error for a file of a chain that the store cannot read because of `cause`. It is
+// kInvalidArgument only if the file is missing or damaged.
 tl::unexpected<Status> MakeReadError(const Status& cause);
 
 }  // namespace rpstore::chain

@@ -30,26 +30,40 @@ void AddSummary(const PointRestoreSummary& part, PointRestoreSummary& total) {
   total.replaced_count += part.replaced_count;
   total.unchanged_count += part.unchanged_count;
   total.extra_count += part.extra_count;
+  total.withheld.Merge(part.withheld);
 }
 
 // A full run has no older records that its losses could concern.
 bool HasLoss(const Lineage& lineage) {
-  return std::any_of(lineage.begin() + 1, lineage.end(),
-                     [](const Run& run) { return run.manifest.lost_count() > 0; });
+  return std::any_of(lineage.begin() + 1, lineage.end(), [](const Run& run) {
+    return run.manifest.lost_count() > 0 || run.manifest.has_expiry();
+  });
 }
 
 }  // namespace
+
+void LostRecords::AddKey(std::string_view key) {
+  if (count++ == 0 || key < first_key) first_key = key;
+  if (key > last_key) last_key = key;
+}
+
+void LostRecords::Merge(const LostRecords& other) {
+  if (other.count == 0) return;
+  if (count == 0 || other.first_key < first_key) first_key = other.first_key;
+  last_key = std::max(last_key, other.last_key);
+  count += other.count;
+}
 
 // Joins the records of one task with the cluster's. It writes only keys that the cluster's stream
 // has passed.
 class PointRestore::TaskRun {
  public:
-  TaskRun(const PointRestore& restore, const Task& task, Client& client, bool overwrite,
-          std::function<void()> report_interval)
+  TaskRun(const PointRestore& restore, const Task& task, Client& client,
+          const PointRestoreOptions& options, std::function<void()> report_interval)
       : restore_(restore),
         task_(task),
         client_(client),
-        overwrite_(overwrite),
+        options_(options),
         report_interval_(std::move(report_interval)),
         lineage_(restore.lineages_[task.lineage_index]),
         reader_(*restore.store_, lineage_, task.range),
@@ -82,24 +96,20 @@ class PointRestore::TaskRun {
   }
 
   Status CompareWithCluster() {
-    ChangeOptions selection{.from = task_.range.low,
-                            .to = task_.range.high,
-                            .routes = restore_.selection_.routes,
-                            .shard = lineage_.front().name.shard};
-    for (StreamRetries retries;;) {
-      Status status;
-      CurrentRecordsEnd end =
-          StreamCurrentRecords(client_, selection, [&](const ScanResult& batch) {
-            retries.NoteProgress();
-            for (const Record& current : batch.records) {
-              if (status.ok() && restore_.IsSelected(current.key)) status = CompareRecord(current);
-            }
-            return status.ok();
-          });
-      RP_RETURN_IF_ERROR(status);
-      if (!retries.WaitToRetry(end.status)) return end.status;
-      selection.from = std::move(end.resume_key);
-    }
+    const ChangeOptions selection{.from = task_.range.low,
+                                  .to = task_.range.high,
+                                  .routes = restore_.selection_.routes,
+                                  .shard = lineage_.front().name.shard,
+                                  .timeout = options_.timeout};
+    Status status;
+    const CurrentRecordsEnd end =
+        StreamCurrentRecords(client_, selection, [&](const ScanResult& batch) {
+          for (const Record& current : batch.records) {
+            if (status.ok() && restore_.IsSelected(current.key)) status = CompareRecord(current);
+          }
+          return status.ok();
+        });
+    return status.ok() ? end.status : status;
   }
 
   Status ReadNextRecord() {
@@ -107,13 +117,28 @@ class PointRestore::TaskRun {
       const Result<const Entry*> record = reader_.ReadRecord();
       if (!record) return record.error();
       record_ = *record;
-    } while (record_ != nullptr && !restore_.IsSelected(record_->key));
+      if (record_ == nullptr) break;
+      if (reader_.is_record_lost() && options_.lost_record_policy == LostRecordPolicy::kSkip) {
+        record_ = reader_.surviving_record();
+      }
+    } while (record_ == nullptr || !restore_.IsSelected(record_->key));
     if (++read_count_ % kProgressIntervalRecords == 0) report_interval_();
     return Status::Ok();
   }
 
+  bool IsRecordWithheld() const {
+    return reader_.is_record_lost() && options_.lost_record_policy == LostRecordPolicy::kWithhold;
+  }
+
   Status WriteRecord(BulkWriter& writer) {
-    return writer.Add(std::string(record_->key), std::string(record_->value));
+    if (!IsRecordWithheld())
+      return writer.Add(std::string(record_->key), std::string(record_->value));
+    if (const auto decoded = DecodeKey(record_->key); decoded && decoded->time < options_.cutoff) {
+      summary_.writes.CountExpiredRecord(decoded->time);
+    } else {
+      summary_.withheld.AddKey(record_->key);
+    }
+    return Status::Ok();
   }
 
   Status InsertRecordsBefore(std::string_view key) {
@@ -132,7 +157,7 @@ class PointRestore::TaskRun {
     }
     if (record_->value == current.value) {
       ++summary_.unchanged_count;
-    } else if (overwrite_) {
+    } else if (options_.overwrite || IsRecordWithheld()) {
       RP_RETURN_IF_ERROR(WriteRecord(puts_));
     } else {
       ++summary_.writes.conflict_count;
@@ -143,7 +168,7 @@ class PointRestore::TaskRun {
   const PointRestore& restore_;
   const Task& task_;
   Client& client_;
-  const bool overwrite_;
+  const PointRestoreOptions options_;
   const std::function<void()> report_interval_;
   const Lineage& lineage_;
   LineageReader reader_;
@@ -185,7 +210,7 @@ Result<PointRestore> PointRestore::Verify(ObjectStore& store, const Catalog& cat
 }
 
 PointRestoreSummary PointRestore::Restore(
-    Client& client, bool overwrite,
+    Client& client, const PointRestoreOptions& options,
     const std::function<void(std::uint64_t)>& report_progress) const {
   std::mutex mutex;
   PointRestoreSummary total;
@@ -195,9 +220,9 @@ PointRestoreSummary PointRestore::Restore(
     report_progress(record_count += kProgressIntervalRecords);
   };
   // Unlike the tasks, this fails at once if the seeds are wrong.
-  if (const Result<std::string> id = FetchClusterId(client); !id) return {{.error = id.error()}};
+  if (const auto contact = ContactCluster(client); !contact) return {{.error = contact.error()}};
   Status error = RunTasks([&](const Task& task) {
-    TaskRun run(*this, task, client, overwrite, report_interval);
+    TaskRun run(*this, task, client, options, report_interval);
     Status status = run.Restore();
     const PointRestoreSummary summary = run.Finish();
     const std::lock_guard lock(mutex);
@@ -207,6 +232,8 @@ PointRestoreSummary PointRestore::Restore(
   total.writes.error = std::move(error);
   return total;
 }
+
+bool PointRestore::MayHaveLostRecords() const { return std::ranges::any_of(lineages_, HasLoss); }
 
 Result<LostRecords> PointRestore::FindLostRecords() const {
   std::mutex mutex;
@@ -220,8 +247,7 @@ Result<LostRecords> PointRestore::FindLostRecords() const {
       const std::string_view key = (*record)->key;
       if (!reader.is_record_lost() || !IsSelected(key)) continue;
       const std::lock_guard lock(mutex);
-      if (lost.count++ == 0 || key < lost.first_key) lost.first_key = key;
-      if (key > lost.last_key) lost.last_key = key;
+      lost.AddKey(key);
     }
     return record ? Status::Ok() : record.error();
   });

@@ -25,7 +25,7 @@ struct RunName {
   Shard shard;
   std::uint64_t cluster_id = 0;
   Timestamp start_time;
-  std::uint32_t nonce = 0;
+  std::uint32_t nonce = 0;  // Zero for a plain backup.
   std::optional<End> end;
 
   // Returns nothing for the name of any other file.
@@ -38,6 +38,9 @@ struct RunName {
   std::string GetPartDirectory() const;
   std::string GetPartPath(std::uint32_t file_index) const;
   std::uint32_t GetLastPoint() const { return end ? end->last_point : first_point; }
+  bool IsPlainBackup() const { return end && first_point == 1 && nonce == 0; }
+  // A plain backup from before 0.7.0 has recorded only its start, which stands in for its end.
+  bool HasUnknownEnd() const { return IsPlainBackup() && end->time == start_time; }
 };
 
 }  // namespace rpstore::chain

@@ -73,6 +73,11 @@ Status RunReader::Advance() {
   return Status::Ok();
 }
 
+bool RunReader::IsRecordUnchanged() const {
+  const std::size_t index = earlier_record_count_ + (entries_.data() - decoded_.entries.data());
+  return index / 8 < unchanged_bits_.size() && (unchanged_bits_[index / 8] >> index % 8 & 1) != 0;
+}
+
 Status RunReader::LoadChunk() {
   clip_ = range_.Intersect(run_.GetChunkRange(chunks_.next_index()));
   const Result<Slice> payload = chunks_.ReadNext();
@@ -84,8 +89,14 @@ Status RunReader::LoadChunk() {
   for (const wire::BackupRemoval& message : part.removals()) {
     RemovedInterval removal{clip_.Intersect({message.low(), message.high()}),
                             SlotMask(message.lost_slots()), SlotMask(message.erased_slots())};
+    if (message.has_cutoff_us()) {
+      removal.cutoff = Timestamp(std::chrono::microseconds(message.cutoff_us()));
+    }
     if (!removal.range.empty()) removals_.push_back(std::move(removal));
   }
+  unchanged_bits_ = std::move(*part.mutable_unchanged_records());
+  earlier_record_count_ = 0;
+  decoded_ = {};
   for (std::string& block : *part.mutable_blocks()) blocks_.emplace_back(std::move(block));
   return Status::Ok();
 }
@@ -94,11 +105,13 @@ Status RunReader::DecodeNextBlock() {
   const Slice block = std::move(blocks_.front());
   blocks_.pop_front();
   const Result<BlockHeader> header = ParseBlockHeader(block.view());
-  if (header && (header->last_key < clip_.low || header->first_key >= clip_.high)) {
+  if (header && unchanged_bits_.empty() &&
+      (header->last_key < clip_.low || header->first_key >= clip_.high)) {
     return Status::Ok();
   }
   Result<DecodedEntries> decoded = DecodeBlock(block);
   if (!decoded) return chunks_.MakeDamageStatus(decoded.error().message());
+  earlier_record_count_ += decoded_.entries.size();
   decoded_ = std::move(*decoded);
   entries_ = ClipEntries(decoded_.entries, clip_);
   return Status::Ok();
@@ -113,27 +126,23 @@ LineageReader::LineageReader(ObjectStore& store, const Lineage& lineage, const K
 }
 
 Result<const Entry*> LineageReader::ReadRecord() {
-  while (true) {
-    if (Status status = RefillHeap(); !status.ok()) return MakeError(std::move(status));
-    if (heap_.empty()) return nullptr;
-    std::ranges::pop_heap(heap_, std::bind_front(&LineageReader::IsAfter, this));
-    const std::size_t run_index = consumed_runs_.emplace_back(heap_.back());
-    heap_.pop_back();
-    const RunReader& reader = readers_[run_index];
-    if (reader.is_removal()) {
-      last_removals_[run_index] = reader.removal();
-    } else if (reader.GetKey() > previous_key_) {
-      previous_key_ = reader.GetKey();
-      record_state_ = ApplyLaterRemovals(previous_key_, run_index);
-      if (record_state_ != RecordState::kErased) return &reader.record();
-    }
+  for (record_ = nullptr; record_ == nullptr;) {
+    if (Status status = TakeRunsAtNextKey(); !status.ok()) return MakeError(std::move(status));
+    if (consumed_runs_.empty()) return nullptr;
+    const std::string_view key = readers_[consumed_runs_.front()].GetKey();
+    if (key <= previous_key_) continue;
+    previous_key_ = key;
+    ReplayKey();
   }
+  return record_;
 }
 
-// At one key, the later run comes first: its record replaces, and its interval hides, the others.
+// At one key, the intervals come first, and then the records from the oldest run on.
 bool LineageReader::IsAfter(std::size_t left_run, std::size_t right_run) const {
-  const int order = readers_[left_run].GetKey().compare(readers_[right_run].GetKey());
-  return order == 0 ? left_run < right_run : order > 0;
+  const RunReader& left = readers_[left_run];
+  const RunReader& right = readers_[right_run];
+  if (const int order = left.GetKey().compare(right.GetKey()); order != 0) return order > 0;
+  return left.is_removal() == right.is_removal() ? left_run > right_run : right.is_removal();
 }
 
 Status LineageReader::RefillHeap() {
@@ -147,29 +156,90 @@ Status LineageReader::RefillHeap() {
   return Status::Ok();
 }
 
-// No later run has the key, so the cluster lacked it from the first interval that covers it on.
-LineageReader::RecordState LineageReader::ApplyLaterRemovals(std::string_view key,
-                                                             std::size_t run_index) {
-  RecordState state = RecordState::kLive;
-  for (auto entry = last_removals_.upper_bound(run_index); entry != last_removals_.end();) {
-    const RemovedInterval& removal = entry->second;
+Status LineageReader::TakeRunsAtNextKey() {
+  RP_RETURN_IF_ERROR(RefillHeap());
+  while (!heap_.empty()) {
+    const std::size_t run_index = heap_.front();
+    const RunReader& reader = readers_[run_index];
+    if (!consumed_runs_.empty() && reader.GetKey() != readers_[consumed_runs_.front()].GetKey())
+      break;
+    std::ranges::pop_heap(heap_, std::bind_front(&LineageReader::IsAfter, this));
+    heap_.pop_back();
+    consumed_runs_.push_back(run_index);
+    if (!reader.is_removal()) continue;
+    last_removals_[run_index] = reader.removal();
+    RP_RETURN_IF_ERROR(RefillHeap());
+  }
+  return Status::Ok();
+}
+
+void LineageReader::ReplayKey() {
+  const std::string_view key = previous_key_;
+  auto run = consumed_runs_.begin();
+  for (auto entry = last_removals_.upper_bound(*run); entry != last_removals_.end();) {
+    const auto& [run_index, removal] = *entry;
     if (removal.range.high <= key) {
       entry = last_removals_.erase(entry);
       continue;
     }
-    if (removal.lost_slots.Contains(key)) {
-      state = RecordState::kLost;
-    } else if (state == RecordState::kLive || removal.erased_slots.Contains(key)) {
-      return RecordState::kErased;
+    for (; run != consumed_runs_.end() && *run < run_index; ++run) {
+      ApplyRecord(readers_[*run], nullptr);
     }
+    const bool has_record = run != consumed_runs_.end() && *run == run_index;
+    has_record ? ApplyRecord(readers_[*run++], &removal) : ApplyAbsence(key, removal);
     ++entry;
   }
-  return state;
+  for (; run != consumed_runs_.end(); ++run) ApplyRecord(readers_[*run], nullptr);
+}
+
+void LineageReader::ApplyRecord(const RunReader& reader, const RemovedInterval* removal) {
+  const Entry& record = reader.record();
+  // A hull repeats the surviving value, which is then no new write.
+  const bool is_survivor =
+      record_ != nullptr && removal != nullptr && record.value != record_->value &&
+      !removal->erased_slots.Contains(record.key) &&
+      (removal->lost_slots.Contains(record.key)
+           ? reader.IsRecordUnchanged()
+           : surviving_record_ != nullptr && record.value == surviving_record_->value);
+  is_lost_ = is_survivor;
+  surviving_record_ = is_survivor ? &record : nullptr;
+  if (!is_survivor) record_ = &record;
+}
+
+void LineageReader::ApplyAbsence(std::string_view key, const RemovedInterval& removal) {
+  // If the cluster had the key at the previous run, only an erasure is left to explain its absence.
+  const bool was_present = !is_lost_ || surviving_record_ != nullptr;
+  if (!removal.lost_slots.Contains(key) && !removal.MayHaveExpired(key) &&
+      (was_present || removal.erased_slots.Contains(key))) {
+    record_ = nullptr;
+  }
+  is_lost_ = true;
+  surviving_record_ = nullptr;
 }
 
 Status VerifyRun(ObjectStore& store, const Run& run, const KeyRange& range) {
   for (ChunkReader chunks(store, run, range, kMaxReadBytes); chunks.HasNext();) {
     if (const Result<Slice> payload = chunks.ReadNext(); !payload) return payload.error();
+  }
+  return Status::Ok();
+}
+
+Status VerifyLineageSample(ObjectStore& store, const Lineage& lineage, std::uint64_t sample_bytes) {
+  std::uint64_t total_bytes = 0;
+  for (const Run& run : lineage) total_bytes += run.CountBytes();
+  const std::uint64_t share_count = std::clamp<std::uint64_t>(
+      kLineageSampleCount * sample_bytes / total_bytes, 1, kLineageSampleCount);
+  for (std::size_t run_index = 0; run_index < lineage.size(); ++run_index) {
+    const Run& run = lineage[run_index];
+    const std::uint64_t chunk_count = run.manifest.chunks_size();
+    for (std::uint64_t offset = 0; offset < share_count; ++offset) {
+      const std::uint64_t share = (lineage.size() - run_index + offset) % kLineageSampleCount;
+      const int first_index = static_cast<int>(share * chunk_count / kLineageSampleCount);
+      const int end_index = static_cast<int>((share + 1) * chunk_count / kLineageSampleCount);
+      if (first_index == end_index) continue;
+      RP_RETURN_IF_ERROR(VerifyRun(
+          store, run, {run.GetChunkRange(first_index).low, run.GetChunkRange(end_index - 1).high}));
+    }
   }
   return Status::Ok();
 }

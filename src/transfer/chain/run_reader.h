@@ -47,6 +47,8 @@ class RunReader {
   std::string_view GetKey() const { return is_removal_ ? removal().range.low : record().key; }
   const RemovedInterval& removal() const { return removals_.front(); }
   const Entry& record() const { return entries_.front(); }
+  // Whether the record is one of RemovedInterval::unchanged_keys.
+  bool IsRecordUnchanged() const;
 
  private:
   Status LoadChunk();
@@ -61,6 +63,8 @@ class RunReader {
   std::deque<Slice> blocks_;
   DecodedEntries decoded_;
   std::span<const Entry> entries_;
+  std::string unchanged_bits_;
+  std::size_t earlier_record_count_ = 0;  // Before `decoded_`. Exact only with `unchanged_bits_`.
   bool is_removal_ = false;
 };
 
@@ -71,28 +75,41 @@ class LineageReader {
 
   // Returns nullptr after the last record. The entry is valid until the next call.
   Result<const Entry*> ReadRecord();
-  // Whether the cluster lacked the last returned record, because of a forced recovery or a repair.
-  // It may also have been erased, just before the loss or as part of a hull.
-  bool is_record_lost() const { return record_state_ == RecordState::kLost; }
+  // Whether the cluster had lost the last returned record, or that may have expired. The chain
+  // cannot tell whether it was also erased or overwritten on purpose.
+  bool is_record_lost() const { return is_lost_; }
+  // Set if the cluster had another, probably older value for that lost record.
+  const Entry* surviving_record() const { return surviving_record_; }
 
  private:
-  enum class RecordState : std::uint8_t { kLive, kLost, kErased };
-
   bool IsAfter(std::size_t left_run, std::size_t right_run) const;
-  // Advances the run that was taken from the heap last, or at first all, and adds it again.
+  // Advances the runs that were taken from the heap, or at first all, and adds them again.
   Status RefillHeap();
-  // Applies the intervals of the runs after `run_index` to that run's record of `key`.
-  RecordState ApplyLaterRemovals(std::string_view key, std::size_t run_index);
+  // Takes the runs at the heap's first key. Those that have a record of it are `consumed_runs_`.
+  Status TakeRunsAtNextKey();
+  // Applies the consumed runs' records of one key, and all runs' intervals, from the oldest run on.
+  void ReplayKey();
+  // `removal` is the interval of `reader`'s run that covers its record, if any.
+  void ApplyRecord(const RunReader& reader, const RemovedInterval* removal);
+  // Applies a run that has reread `key` and lacks it.
+  void ApplyAbsence(std::string_view key, const RemovedInterval& removal);
 
   std::deque<RunReader> readers_;
   std::vector<std::size_t> heap_;  // Of indexes in `readers_`.
   std::vector<std::size_t> consumed_runs_;
   std::map<std::size_t, RemovedInterval> last_removals_;  // By the index of their run.
   std::string previous_key_;                              // No valid key is empty.
-  RecordState record_state_ = RecordState::kLive;
+  const Entry* record_ = nullptr;
+  const Entry* surviving_record_ = nullptr;
+  bool is_lost_ = false;
 };
 
 // Checks the checksum of every chunk of `run` that overlaps `range`.
 Status VerifyRun(ObjectStore& store, const Run& run, const KeyRange& range);
+// Verifies all of a lineage of up to `sample_bytes`. Of a larger one it verifies about that much,
+// but at least one of kLineageSampleCount shares, which rotates as the lineage grows.
+inline constexpr std::uint64_t kLineageSampleCount = 24;
+Status VerifyLineageSample(ObjectStore& store, const Lineage& lineage,
+                           std::uint64_t sample_bytes = std::uint64_t{256} << 20);
 
 }  // namespace rpstore::chain

@@ -33,7 +33,11 @@ std::string EncodeChunk(Timestamp start_time, const std::vector<RemovedInterval>
     message.set_high(removal.range.high);
     message.set_lost_slots(removal.lost_slots.bits());
     message.set_erased_slots(removal.erased_slots.bits());
+    if (removal.cutoff != Timestamp::min()) {
+      message.set_cutoff_us(removal.cutoff.time_since_epoch().count());
+    }
   }
+  part.set_unchanged_records(records.unchanged_bits);
   for (const Slice& block : EncodeBlocks(entries, {.codec = BlockCodec::kColumns})) {
     part.add_blocks(block.data(), block.size());
   }
@@ -47,8 +51,6 @@ RunWriter::RunWriter(ObjectStore& store, const RunName& name, std::uint64_t part
 
 Status RunWriter::AddBatch(const ChangeBatch& batch) {
   manifest_.set_record_count(manifest_.record_count() + batch.records.size());
-  manifest_.set_erased_count(manifest_.erased_count() + batch.erased.size());
-  manifest_.set_lost_count(manifest_.lost_count() + batch.lost.size());
   std::span<const RemovedInterval> removals;
   if (batch.removals) removals = *batch.removals;
   auto removal = removals.begin();
@@ -57,6 +59,12 @@ Status RunWriter::AddBatch(const ChangeBatch& batch) {
       RP_RETURN_IF_ERROR(AddRemoval(*removal));
     }
     RP_RETURN_IF_ERROR(CloseChunkIfFull(record.key));
+    if (removal != removals.begin() &&
+        std::ranges::binary_search(std::prev(removal)->unchanged_keys, record.key)) {
+      const std::size_t index = records_.sizes.size();
+      records_.unchanged_bits.resize(index / 8 + 1);
+      records_.unchanged_bits.back() |= static_cast<char>(1 << index % 8);
+    }
     records_.bytes.append(record.key).append(record.value);
     records_.sizes.emplace_back(record.key.size(), record.value.size());
     chunk_raw_bytes_ += record.key.size() + record.value.size() + kEntryOverheadBytes;
@@ -84,7 +92,13 @@ void RunWriter::Discard() {
 Status RunWriter::AddRemoval(const RemovedInterval& removal) {
   const KeyRange& range = removal.range;
   RP_RETURN_IF_ERROR(CloseChunkIfFull(range.low));
-  removals_.push_back(removal);
+  removals_.push_back({range, removal.lost_slots, removal.erased_slots, removal.cutoff});
+  if (removal.lost_slots.empty()) {
+    manifest_.set_erased_count(manifest_.erased_count() + 1);
+    if (removal.MayLackUnerasedKey()) manifest_.set_has_expiry(true);
+  } else {
+    manifest_.set_lost_count(manifest_.lost_count() + 1);
+  }
   chunk_raw_bytes_ += range.low.size() + range.high.size() + kEntryOverheadBytes;
   return Status::Ok();
 }

@@ -14,6 +14,7 @@ namespace rpstore::chain {
 struct ChunkRecords {
   std::string bytes;                                       // Each key, followed by its value.
   std::vector<std::pair<std::size_t, std::size_t>> sizes;  // Of each key and value.
+  std::string unchanged_bits;  // See wire::BackupPart::unchanged_records.
 };
 
 // Writes the batches of one change window as the files of a run. Chunks are compressed, and files

@@ -42,6 +42,13 @@ class DirectoryStore final : public ObjectStore {
 
   Status Remove(const std::string& path) override { return file_system_.Remove(GetLocation(path)); }
 
+  Status CheckNoPlainBackupRuns() override {
+    const auto lock = file_system_.LockFile(GetLocation(std::string(kPlainBackupLockName)));
+    // A plain backup cannot run on a file system without locks.
+    if (lock || lock.error().code() != StatusCode::kUnavailable) return Status::Ok();
+    return lock.error().AddContext("a plain backup is running");
+  }
+
   std::string GetLocation(const std::string& path) const override {
     return path.empty() ? root_ : root_ + "/" + path;
   }

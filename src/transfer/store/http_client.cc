@@ -83,7 +83,10 @@ CURLcode PerformTransfer(CURL* handle, const SigningCredentials& credentials,
   set_option(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", credentials.region).c_str());
   set_option(CURLOPT_USERNAME, credentials.access_key_id.c_str());
   set_option(CURLOPT_PASSWORD, credentials.secret_access_key.c_str());
-  if (!ca_bundle_path.empty()) set_option(CURLOPT_CAINFO, ca_bundle_path.c_str());
+  if (!ca_bundle_path.empty()) {
+    set_option(CURLOPT_CAINFO, ca_bundle_path.c_str());
+    set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));  // The default is the system's.
+  }
   set_option(CURLOPT_NOSIGNAL, CurlInteger{1});
   set_option(CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   set_option(CURLOPT_LOW_SPEED_LIMIT, CurlInteger{1});

@@ -12,6 +12,9 @@
 
 namespace rpstore {
 
+// A plain backup locks this file of its directory while it runs.
+inline constexpr std::string_view kPlainBackupLockName = "backup.lock";
+
 struct ByteRange {
   std::uint64_t offset = 0;
   std::uint64_t size_bytes = 0;  // Not zero.
@@ -33,6 +36,8 @@ class ObjectStore {
   virtual Result<std::vector<std::string>> List(const std::string& directory) = 0;
   // An absent file is not an error.
   virtual Status Remove(const std::string& path) = 0;
+  // Returns kUnavailable if a plain backup is being written into the target, which must exist.
+  virtual Status CheckNoPlainBackupRuns() { return Status::Ok(); }
   // Returns `path` as a user would name it.
   virtual std::string GetLocation(const std::string& path) const = 0;
 };

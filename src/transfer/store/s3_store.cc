@@ -48,7 +48,10 @@ StatusCode ClassifyError(int status_code, const std::string& error_code) {
       error_code == "BadDigest" || error_code == "XAmzContentSHA256Mismatch") {
     return StatusCode::kUnavailable;
   }
-  if (status_code == 401 || status_code == 403) return StatusCode::kPermissionDenied;
+  if (status_code == 401 || status_code == 403 || error_code == "ExpiredToken" ||
+      error_code == "InvalidToken" || error_code == "TokenRefreshRequired") {
+    return StatusCode::kPermissionDenied;
+  }
   if (status_code == 404 && error_code == "NoSuchKey") return StatusCode::kNotFound;
   return status_code == 416 ? StatusCode::kCorruption : StatusCode::kInvalidArgument;
 }
@@ -96,7 +99,7 @@ class S3Store final : public ObjectStore {
     std::vector<std::string> names;
     for (std::string token;;) {
       const std::string url = fmt::format(
-          "{}/?{}list-type=2&prefix={}", options_.bucket_url,
+          "{}/?{}delimiter=%2F&list-type=2&prefix={}", options_.bucket_url,
           token.empty() ? "" : "continuation-token=" + EncodeUri(token) + "&", EncodeUri(prefix));
       const Result<std::string> body = Send(directory, {"GET", url, {}, {}, kMaxReplyBytes});
       if (!body) return MakeError(body.error());

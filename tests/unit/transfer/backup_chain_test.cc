@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/shard_filter.h"
+#include "support/known_bug.h"
 #include "support/memory_object_store.h"
 #include "transfer/chain/chain_backup.h"
 #include "transfer/chain/point_restore.h"
@@ -84,6 +85,7 @@ class ChainModel {
   }
 
   MemoryObjectStore store;
+  std::vector<Point> reported_points;
   std::uint64_t cluster_id = 7;
 
  private:
@@ -172,6 +174,7 @@ void RunRandomBackup(ChainModel& model, int shard_count) {
     if (!is_killed && model.Draw(4) == 0) RunRandomBackup(model, shard_count);
   });
   model.store.FailAfter(MemoryObjectStore::kUnlimited);
+  if (summary && summary->point.IsComplete()) model.reported_points.push_back(summary->point);
   ASSERT_TRUE(summary || is_killed) << summary.error().ToString();
 }
 
@@ -194,6 +197,12 @@ TEST(BackupChainTest, EveryPointMatchesTheModelThroughKilledAndConcurrentRuns) {
     for (const Point& point : catalog.ListPoints()) {
       if (point.IsComplete()) model.CheckPoint(catalog, point);
     }
+    for (const Point& reported : model.reported_points) {
+      const Point point = catalog.FindPoint(reported.GetEndTime()).value();
+      for (const auto& [index, name] : point.runs) {
+        ASSERT_EQ(name.Format(), reported.runs.at(index).Format());
+      }
+    }
     for (const Timestamp time : times) {
       const Result<Point> point = catalog.FindPoint(time);
       if (!point) continue;
@@ -215,6 +224,7 @@ TEST(BackupChainTest, DamageToAnyFileOfALineageIsFound) {
   };
   ASSERT_TRUE(verify());
   auto& files = model.store.files();
+  files.erase(std::string(kChainGuardName));
   for (const auto& [path, bytes] : RecordMap(files)) {
     files[path][model.Draw(static_cast<int>(bytes.size()))] ^= 1;
     EXPECT_THAT(verify().error().message(), HasSubstr(path));
@@ -249,6 +259,34 @@ TEST(BackupChainTest, IncrementAfterADamagedManifestIsFull) {
   EXPECT_NE(model.BackUp(0, true)->run.manifest.parent_name(), "");
   model.store.files().erase(first_path);
   EXPECT_EQ(model.BackUp(0, true)->run.manifest.parent_name(), "");
+}
+
+TEST(BackupChainTest, IncrementAfterADamagedPartIsFull) {
+  ChainModel model(1, 1);
+  const std::string part_path = model.BackUp(0, true)->run.GetFilePath(0);
+  EXPECT_NE(model.BackUp(0, true)->run.manifest.parent_name(), "");
+  model.store.files().at(part_path)[0] ^= 1;
+  EXPECT_EQ(model.BackUp(0, true)->run.manifest.parent_name(), "");
+}
+
+TEST(BackupChainTest, SamplesOfALargeLineageCoverEveryChunk) {
+  ChainModel model(1, 1);
+  for (int count = 0; count < 10; ++count) model.ChangeRecords();
+  const chain::Run first = model.BackUp(0, true)->run;
+  const chain::Run empty = model.BackUp(0, true)->run;
+  ASSERT_GT(first.manifest.chunks_size(), 1);
+  for (const wire::BackupChunk& chunk : first.manifest.chunks()) {
+    char& byte = model.store.files().at(first.GetFilePath(chunk.file_index()))[chunk.offset()];
+    byte ^= 1;
+    int failure_count = 0;
+    for (Lineage lineage = {first}; lineage.size() <= kLineageSampleCount;
+         lineage.push_back(empty)) {
+      failure_count += VerifyLineageSample(model.store, lineage, /*sample_bytes=*/1).ok() ? 0 : 1;
+    }
+    EXPECT_EQ(failure_count, 1);
+    EXPECT_KNOWN_BUG("increment-trusts-damaged-parts", failure_count == kLineageSampleCount);
+    byte ^= 1;
+  }
 }
 
 Result<S3Options> ParseWithVariables(std::string_view url, RecordMap variables) {
