@@ -4,7 +4,8 @@
  * each with its own witness. A directory can be overwritten by a copy of the other, crash or reboot.
  * Raft is abstracted to one log, of which each replica has a prefix. An election cuts it to the
  * winner's prefix, so it loses a committed entry exactly if Raft would. Any message may be lost, so
- * partitions need no state. A notice that revokes a verification only removes support, and is omitted.
+ * partitions need no state. The last request of a run that has ended may arrive until the next
+ * election. A notice that revokes a verification only removes support, and is omitted.
  *
  * The version gate rises at any time. The original of a copy that started before that stays stopped
  * until both other members have a record, since version 0.6.0 does not tolerate it.
@@ -21,6 +22,7 @@
  * mutant: EVERY_ENTRY_IS_RECORDED
  * mutant: REPEATED_ENTRY_RAISES_THE_RECORD
  * mutant: MISSING_RECORD_GETS_A_NEW_POSITION
+ * mutant: DELAYED_REQUEST_IS_RECORDED
  */
 
 #define MAX_LENGTH 4
@@ -61,6 +63,8 @@ byte pending[4]; /* The first entry in the run's log that names its incarnation.
 
 byte last_incarnation = 1;
 byte stopped_original = NONE;
+byte delayed_incarnation; /* Of the run whose request is in the network, or zero. */
+byte delayed_length;
 bool is_finalized;
 bool may_supersede;
 hidden byte new_position;
@@ -128,6 +132,8 @@ inline restart(copy, keeps_witness) {
 inline elect(winner) {
   assert(length[winner] >= committed);
   leader = winner;
+  delayed_incarnation = 0;
+  delayed_length = 0;
   do
   :: log_length > length[winner] ->
      verifies[log_length] = 0;
@@ -197,6 +203,13 @@ proctype Run(byte copy) {
      }
   :: d_step { IS_RUNNING(copy) && last_incarnation < MAX_INCARNATION -> restart(copy, true) }
   :: d_step { IS_RUNNING(copy) && last_incarnation < MAX_INCARNATION -> restart(copy, false) }
+  :: d_step { /* It asks for an entry, and crashes. With a copy, any record is permitted anyway. */
+       IS_RUNNING(copy) && last_incarnation < MAX_INCARNATION && position[copy] == 0 &&
+       pending[copy] == 0 && !may_supersede && is_finalized ->
+       delayed_incarnation = incarnation[copy];
+       delayed_length = length[copy];
+       restart(copy, true)
+     }
   :: d_step { /* The other directory becomes a copy of this one. */
        IS_RUNNING(copy) && last_incarnation < MAX_INCARNATION ->
        may_supersede = true;
@@ -213,6 +226,14 @@ init {
   atomic { run Run(2); run Run(3) }
   do
   :: d_step { leader != NONE && log_length < MAX_LENGTH -> new_position = 0; append_entry(0, 0) }
+  :: d_step {
+       delayed_incarnation != 0 && leader < 2 && log_length < MAX_LENGTH &&
+       (delayed_length + 1 >= record_position[log_length] || DELAYED_REQUEST_IS_RECORDED) ->
+       new_position = NEXT_POSITION;
+       append_entry(delayed_incarnation, delayed_incarnation);
+       delayed_incarnation = 0;
+       delayed_length = 0
+     }
   :: d_step { length[0] < log_length -> receive_entry(0) }
   :: d_step { length[1] < log_length -> receive_entry(1) }
   /* A quorum of all voters includes these two. */

@@ -1,4 +1,4 @@
-# removed-nodes-block-reboot: Two earlier removals kept all ranges withheld after a survivor's reboot (open)
+# removed-nodes-block-reboot: Two earlier removals kept all ranges withheld after a survivor's reboot
 
 **Found by** an independent model-run test of the operator's tools.
 
@@ -18,6 +18,6 @@ Three other fixes were examined on paper, and not built, since each risks a loss
 | Start no generation if both unfenced voters vote and one is verified | That is safe only after a commit under the fence. A forced recovery makes a fence final without one, and a replica does not record which happened. It would also not help if both survivors restart |
 | Never nominate a removed node, so that nothing need wait for it | Its copy can be a range's newest, as in `StaleGroupWaitsForARemovedNomineeThatHasCrashed`. Reads would be stale until a salvage. It may also grant [leases](../membership-lease.md) to dead nodes that missed its removal |
 
-**Workaround.** Repeat `node remove --dead` with `--accept-data-loss`, which declares the stopped removed nodes dead.
+**Fix.** The second idea, with a replica that [records the commit](survivor-reboot-revives-erased-keys.md). The reboot then withholds nothing, so no confirmation waits for the removed nodes.
 
-**Test.** `RecoveryRunbookTest.RemovedNodesBlockNoRangeAfterARebootOfASurvivor`, an expected failure.
+**Test.** `RecoveryRunbookTest.RemovedNodesBlockNoRangeAfterARebootOfASurvivor`.

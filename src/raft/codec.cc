@@ -77,6 +77,7 @@ wire::RaftHardState ToWire(const HardState& state) {
   for (const NodeId node : state.provisionally_fenced)
     encoded.add_provisionally_fenced(ToInteger(node));
   encoded.set_may_have_lost_entries(state.may_have_lost_entries);
+  for (const NodeId node : state.committed_fences) encoded.add_committed_fences(ToInteger(node));
   return encoded;
 }
 
@@ -85,7 +86,8 @@ HardState FromWire(const wire::RaftHardState& encoded) {
           {NodeId{encoded.vote().node()}, Incarnation{encoded.vote().incarnation()}},
           DecodeNodeIds(encoded.fenced()),
           DecodeNodeIds(encoded.provisionally_fenced()),
-          encoded.may_have_lost_entries()};
+          encoded.may_have_lost_entries(),
+          DecodeNodeIds(encoded.committed_fences())};
 }
 
 // `Parent` is RaftMessage or RaftRecord.
@@ -185,6 +187,7 @@ void EncodeMessage(const Message& message, wire::RaftMessage& encoded,
   for (const NodeId node : message.fenced) encoded.add_fenced(ToInteger(node));
   for (const NodeId node : message.provisionally_fenced)
     encoded.add_provisionally_fenced(ToInteger(node));
+  for (const NodeId node : message.committed_fences) encoded.add_committed_fences(ToInteger(node));
 }
 
 Result<Message> DecodeMessage(const wire::RaftMessage& encoded, std::string_view& attachment) {
@@ -212,6 +215,7 @@ Result<Message> DecodeMessage(const wire::RaftMessage& encoded, std::string_view
       .candidate_incarnation = Incarnation{encoded.candidate_incarnation()},
       .fenced = DecodeNodeIds(encoded.fenced()),
       .provisionally_fenced = DecodeNodeIds(encoded.provisionally_fenced()),
+      .committed_fences = DecodeNodeIds(encoded.committed_fences()),
   };
 }
 

@@ -64,6 +64,9 @@ struct HardState {
   // There is evidence that the replica lacks entries or votes that it has acknowledged, so it
   // refuses an Authorization. Cleared when it is verified.
   bool may_have_lost_entries = false;
+  // The nodes of `fenced` whose fence is FenceKind::kCommitted. Version 0.7.0 drops this field,
+  // which only makes an election a forced one.
+  std::vector<NodeId> committed_fences;
   bool operator==(const HardState&) const = default;
 };
 

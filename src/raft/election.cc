@@ -168,7 +168,11 @@ void Raft::HandleVoteReply(const Message& reply) {
 }
 
 bool Raft::IsElectionForced() {
-  return !IsQuorum(log_.configuration(), {}, [&](NodeId node) { return votes_[node]; });
+  const Configuration& configuration = log_.configuration();
+  const auto get_vote = [&](NodeId node) { return votes_[node]; };
+  const HardState committed{.fenced = hard_state_.committed_fences};
+  return !HasUnfencedMajority(configuration, committed) ||
+         !IsQuorum(configuration, committed, get_vote);
 }
 
 void Raft::CountVotes() {

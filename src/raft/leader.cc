@@ -199,12 +199,22 @@ void Raft::UpdateLeaderCommit() {
     try_index(follower.match_index);
     try_index(follower.verified_match_index);
   }
-  if (committed > commit_index_ && !hard_state_.provisionally_fenced.empty()) {
-    // This term began after the fence, so every survivor now holds every committed entry.
+  if (committed > commit_index_) CommitFences();
+  AdvanceCommit(log_.GetPosition(committed));
+}
+
+// This term began after the fence of any voter, so every survivor now holds every committed entry.
+void Raft::CommitFences() {
+  if (!hard_state_.provisionally_fenced.empty()) {
     hard_state_.provisionally_fenced.clear();
     MarkHardStateChanged();
   }
-  AdvanceCommit(log_.GetPosition(committed));
+  if (commit_index_ >= term_start_index_) return;
+  for (const Peer& member : log_.configuration().GetMembers()) {
+    if (IsFenced(member.id) && log_.configuration().IsVoter(member.id)) {
+      FenceNode(member.id, FenceKind::kCommitted);
+    }
+  }
 }
 
 Result<LogPosition> Raft::ProposeConfiguration(std::vector<Peer> voters,

@@ -56,7 +56,9 @@ struct Message {
   Incarnation candidate_incarnation{};
   // The members that the sender has fenced. The recipient fences them too.
   std::vector<NodeId> fenced;
-  std::vector<NodeId> provisionally_fenced;  // A subset of `fenced`.
+  // Two disjoint subsets of `fenced`. See HardState.
+  std::vector<NodeId> provisionally_fenced;
+  std::vector<NodeId> committed_fences;
 };
 
 }  // namespace rpstore::raft

@@ -23,6 +23,14 @@ std::int64_t ToExtensionTicks(std::chrono::nanoseconds delay) {
   return std::min(delay / kTickPeriod, kMaxExtensionTicks);
 }
 
+// `Fences` is HardState or Message, whose `fenced` contains `node`.
+template <typename Fences>
+FenceKind GetFenceKind(const Fences& fences, NodeId node) {
+  if (absl::c_linear_search(fences.provisionally_fenced, node)) return FenceKind::kProvisional;
+  return absl::c_linear_search(fences.committed_fences, node) ? FenceKind::kCommitted
+                                                              : FenceKind::kFinal;
+}
+
 }  // namespace
 
 Raft::Raft(const Options& options, DurableState state)
@@ -75,8 +83,7 @@ void Raft::Step(Message message) {
   }
   if (!AdmitSender(message.from.node, message.verification, message.verified)) return;
   for (const NodeId node : message.fenced) {
-    const bool is_provisional = absl::c_linear_search(message.provisionally_fenced, node);
-    FenceNode(node, is_provisional ? FenceKind::kProvisional : FenceKind::kFinal);
+    FenceNode(node, GetFenceKind(message, node));
   }
   if (!ObserveTerm(message)) return;
   switch (message.kind) {
@@ -152,7 +159,9 @@ Message Raft::MakeMessage(MessageKind kind, NodeId to) const {
   for (const NodeId node : fenced()) {
     if (log_.configuration().FindMember(node) == nullptr) continue;
     message.fenced.push_back(node);
-    if (!IsFenced(node, FenceKind::kFinal)) message.provisionally_fenced.push_back(node);
+    const FenceKind fence = GetFenceKind(hard_state_, node);
+    if (fence == FenceKind::kProvisional) message.provisionally_fenced.push_back(node);
+    if (fence == FenceKind::kCommitted) message.committed_fences.push_back(node);
   }
   return message;
 }
@@ -242,16 +251,17 @@ void Raft::OnApplied(LogIndex index) {
 }
 
 bool Raft::IsFenced(NodeId node, FenceKind kind) const {
-  return absl::c_linear_search(fenced(), node) &&
-         (kind == FenceKind::kProvisional ||
-          !absl::c_linear_search(hard_state_.provisionally_fenced, node));
+  return absl::c_linear_search(fenced(), node) && GetFenceKind(hard_state_, node) >= kind;
 }
 
 void Raft::FenceNode(NodeId node, FenceKind kind) {
   if (node == self() || IsFenced(node, kind)) return;
   MarkHardStateChanged();
-  if (std::erase(hard_state_.provisionally_fenced, node) > 0) return;
+  if (kind == FenceKind::kCommitted) hard_state_.committed_fences.push_back(node);
+  std::erase(hard_state_.provisionally_fenced, node);
+  if (IsFenced(node)) return;
   if (fenced().size() >= kMaxFencedNodes) {
+    std::erase(hard_state_.committed_fences, fenced().front());
     std::erase(hard_state_.provisionally_fenced, fenced().front());
     hard_state_.fenced.erase(hard_state_.fenced.begin());
   }

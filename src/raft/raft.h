@@ -50,10 +50,13 @@ struct Options {
 enum class ReplicaRole : std::uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
 
 enum class FenceKind : std::uint8_t {
-  // Only verified survivors count, so nothing can be lost. It becomes final at their first commit.
+  // Only verified survivors count, so nothing can be lost.
   kProvisional,
-  // The survivors count whether verified or not.
+  // The survivors count whether verified or not. Their logs may lack committed entries.
   kFinal,
+  // Either of those after the survivors' first commit. Each of them then holds every committed
+  // entry, so their elections are ordinary ones.
+  kCommitted,
 };
 
 // How far the node is behind in reading its messages, from any sender.
@@ -267,7 +270,8 @@ class Raft {
   void HandlePreVote(const Message& request);
   void HandleVote(const Message& request);
   void HandleVoteReply(const Message& reply);
-  // Votes that are a quorum only because of fences do not prove that this log is complete.
+  // Votes that are a quorum only because of uncommitted fences, or that come from a minority of the
+  // voters, do not prove that this log is complete.
   bool IsElectionForced();
   void CountVotes();
 
@@ -300,6 +304,7 @@ class Raft {
   bool IsDurableOnQuorum(LogIndex index) const;
   Status CheckActiveLeader() const;
   void UpdateLeaderCommit();
+  void CommitFences();
   void FinishConfigurationChange();
   void AddMissingFollowers();
   const Progress* FindBestSuccessor() const;

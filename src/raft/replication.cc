@@ -34,7 +34,9 @@ void Raft::HandleAppendReply(const Message& reply) {
     follower->ticks_since_append = follower->ticks_since_heartbeat - options_.idle_extension_ticks;
   }
   // An earlier verification entry is ineffective if the follower received it inside a snapshot.
-  if (reply.needs_verification && index >= follower->verification_index) {
+  // A reply that predates the member's record may be the delayed one of a run that has ended.
+  if (reply.needs_verification && index >= follower->verification_index &&
+      index >= log_.GetVerificationRecord(follower->node).position.index) {
     follower->verification_index = AppendVerification(reply.from, reply.verification);
   }
   if (reply.verified) RecordVerificationIfMissing(follower->node, reply.verification);

@@ -65,6 +65,25 @@ TEST_F(VerificationCodecTest, EntriesAndMessagesRoundTrip) {
   }
 }
 
+TEST_F(VerificationCodecTest, FencesRoundTrip) {
+  for (int count = 0; count < kCaseCount; ++count) {
+    HardState state;
+    while (random_() % 4 != 0) {
+      const NodeId node = state.fenced.emplace_back(NodeId{DrawNumber()});
+      if (random_() % 3 == 0) continue;
+      (random_() % 2 == 0 ? state.provisionally_fenced : state.committed_fences).push_back(node);
+    }
+    ASSERT_EQ(DecodeLogWrite(JoinSlices(EncodeLogWrite({.hard_state = state})))->hard_state, state);
+
+    wire::RaftMessage encoded;
+    std::vector<Slice> payloads;
+    EncodeMessage({.fenced = state.fenced, .committed_fences = state.committed_fences}, encoded,
+                  payloads);
+    std::string_view attachment;
+    ASSERT_EQ(DecodeMessage(encoded, attachment).value().committed_fences, state.committed_fences);
+  }
+}
+
 TEST_F(VerificationCodecTest, CheckpointAtAnyIndexRestoresTheRecordsOfTheLog) {
   Log log(DurableState::ForNewGroup({.voters = MakePeers({kA, kB, kC})}).base, {});
   const auto draw_index = [&] {

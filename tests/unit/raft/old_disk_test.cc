@@ -1,6 +1,8 @@
 // Replicas that return with an old or empty disk, and the fence that ends the wait for a lost one.
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "unit/raft/test_group.h"
 
 namespace rpstore::raft {
@@ -110,6 +112,30 @@ TEST_P(OldDiskTest, ProvisionalFenceAdmitsAnUnverifiedSurvivorOnlyAfterACommit) 
   RunTicks(50);
   EXPECT_EQ(CommitCommand(), commits_first);
   EXPECT_EQ(CopyDisk(kB).hard_state.provisionally_fenced.empty(), commits_first);
+}
+
+TEST_P(OldDiskTest, ElectionIsForcedOnlyBeforeTheFirstCommitUnderAFence) {
+  const auto count_forced_entries = [this] {
+    return std::ranges::count_if(CopyDisk(kB).entries, &Entry::IsForcedRecovery);
+  };
+  const bool is_loss_accepted = GetParam();
+  Isolate(kA);
+  if (is_loss_accepted) Restart(kB, /*witness_survives=*/false);
+  const DurableState unfenced_disk = CopyDisk(kB);
+  GetRaft(kC).FenceNode(kA, is_loss_accepted ? FenceKind::kFinal : FenceKind::kProvisional);
+  RunTicks(40);
+  ASSERT_TRUE(CommitCommand());
+  ASSERT_EQ(count_forced_entries(), is_loss_accepted ? 1 : 0);
+  for (const auto& rebooted : std::vector<std::vector<NodeId>>{{kB}, {kC}, {kB, kC}}) {
+    for (const NodeId node : rebooted) Restart(node, /*witness_survives=*/false);
+    RunTicks(40);
+    ASSERT_TRUE(CommitCommand());
+  }
+  RestartWithDisk(kB, unfenced_disk);
+  Restart(kC, /*witness_survives=*/true);
+  RunTicks(40);
+  ASSERT_TRUE(CommitCommand());
+  EXPECT_EQ(count_forced_entries(), is_loss_accepted ? 1 : 0);
 }
 
 }  // namespace

@@ -56,6 +56,25 @@ TEST_F(VerificationTest, OriginalDoesNotCountAfterItsCopyWasVerified) {
   ExpectOriginalLosesNoWrite();
 }
 
+TEST_F(VerificationTest, DelayedRequestOfAnEndedRunDoesNotSupersedeItsSuccessor) {
+  Restart(kB, /*witness_survives=*/false);
+  GetRaft(kA).SendHeartbeats();
+  ProcessEffects(kA);
+  while (!messages().empty()) DeliverMessage(0);
+  ProcessEffects(kB);
+  const Message delayed_reply = messages().back();
+  ASSERT_TRUE(delayed_reply.needs_verification);
+  messages().clear();
+  Restart(kB, /*witness_survives=*/true);
+  RunTicks(10);
+  ASSERT_TRUE(GetRaft(kB).verified());
+  Isolate(kC);
+  GetRaft(kA).Step(delayed_reply);
+  RunTicks(10);
+  EXPECT_TRUE(GetRaft(kB).verified());
+  EXPECT_TRUE(CommitCommand());
+}
+
 TEST_F(VerificationTest, RecordSurvivesACheckpoint) {
   StartCopy();
   const Raft& raft = GetRaft(kC);
