@@ -16,10 +16,10 @@ so its first election still needs all three. The Spin models start from verified
 
 **Rejected:** Deleting the group leaves its route unavailable until an operator acts. Marking every snapshot of term 1 would let a paused founder verify a wiped disk.
 
-**Cost:** One wire field. A member whose founding reply is lost starts unverified, and the loss of the founder in the same milliseconds still needs a forced recovery.
+**Lost replies:** A member whose founding reply was lost still started unverified, since its repeated request looked like that of a disk that was rolled back. The request now has a random id that only the process knows,
+until a fetch succeeds, and the founder marks the reply again for the same id. An id for each attempt did not fix the test: a timeout ends the attempt.
 
-**Open remainder:** The founder cannot tell a repeated request after a lost reply from that of a member whose disk was rolled back. Marking both would risk a loss to
-avoid an outage of an empty group. `GroupFoundingTest.GroupSurvivesALostFoundingReplyAndTheLossOfItsFounder` is the expected failure.
+**Cost:** Two wire fields.
 
 **Tests:** `ReplicaRebuildTest.GroupWhoseFounderIsLostAfterItsFirstElectionRecovers`, `GroupFoundingTest.GroupSurvivesTheLossOfAnyMemberAtItsFirstElection`,
-`GroupFoundingTest.MemberThatFetchesItsReplicaAgainIsUnverified`.
+`GroupFoundingTest.GroupSurvivesALostFoundingReplyAndTheLossOfItsFounder`, `GroupFoundingTest.MemberThatFetchesItsReplicaAgainIsUnverified`.

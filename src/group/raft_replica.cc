@@ -353,10 +353,12 @@ void RaftReplica::StartFounding(Callback<Status> done) {
 
 // Before the founder leaves term 1 it is unverified, so the only quorum without it is that of two
 // founding snapshots. A member that asks for its first has therefore been in no quorum. A second
-// could verify a disk that was rolled back while the founder was paused.
-bool RaftReplica::ClaimFoundingSnapshot(NodeId requester) {
-  return on_founded_ && raft_.term() == Term{1} &&
-         founding_snapshot_recipients_.insert(requester).second;
+// could verify a disk that was rolled back while the founder was paused. No disk has a `fetch_id`,
+// so a request with the same one only repeats the first.
+bool RaftReplica::ClaimFoundingSnapshot(NodeId requester, std::uint64_t fetch_id) {
+  if (!on_founded_ || raft_.term() != Term{1}) return false;
+  const auto [entry, is_first] = founding_fetch_ids_.try_emplace(requester, fetch_id);
+  return is_first || (fetch_id != 0 && entry->second == fetch_id);
 }
 
 void RaftReplica::TickFounding() {

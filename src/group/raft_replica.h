@@ -153,7 +153,7 @@ class RaftReplica final : public Replica {
   void ServeEntryBoundary();
   void ExecuteEffects();
   void PublishRouteChange();
-  bool ClaimFoundingSnapshot(NodeId requester);
+  bool ClaimFoundingSnapshot(NodeId requester, std::uint64_t fetch_id);
   void TickFounding();
   void TickClosedState();
   void TickImpairedState();
@@ -190,7 +190,7 @@ class RaftReplica final : public Replica {
   std::tuple<NodeId, Term, LogIndex> published_route_;
   Term transfer_term_{};  // The last term that a leader asked this replica to start.
   Callback<Status> on_founded_;
-  std::set<NodeId> founding_snapshot_recipients_;
+  std::map<NodeId, std::uint64_t> founding_fetch_ids_;
 
   ReplicaRepair repair_{checkpointer_.damaged()};
   bool has_contradicted_commit_ = false;

@@ -158,7 +158,7 @@ void RaftReplica::HandleRequest(const Incoming& call, const wire::OpenSnapshotRe
   EncodePosition(raft_.log().GetLastPosition(), *reply.mutable_join_position());
   for (const NodeId node : raft_.fenced()) reply.add_fenced(ToInteger(node));
   reply.set_damaged(repair_.NeedsSnapshot());
-  reply.set_founding(ClaimFoundingSnapshot(call.sender));
+  reply.set_founding(ClaimFoundingSnapshot(call.sender, request.fetch_id()));
   reply.set_requester_had_replica(raft_.log().configuration().IsVoter(call.sender) &&
                                   raft_.log().GetLastPosition().term > Term{1});
   context_.transport.Reply(call.reply_token, reply, {});

@@ -199,6 +199,8 @@ void ReplicaSlot::FetchSnapshot(const Peer& source, LogPosition min_position) {
   EncodePosition(min_position, *request.mutable_min_position());
   request.set_for_repair(replica_ && min_position <= replica_->raft().GetCommitPosition());
   request.set_has_replica(replica_ != nullptr);
+  if (fetch_id_ == 0) fetch_id_ = context_.runtime.random()() | 1;
+  request.set_fetch_id(fetch_id_);
   fetcher_ = std::make_unique<SnapshotFetcher>(
       context_, directory_, source, std::move(request),
       [this](Result<StoredReplica> fetched) { HandleFetchResult(std::move(fetched)); });
@@ -216,6 +218,7 @@ void ReplicaSlot::HandleFetchResult(Result<StoredReplica> fetched) {
   fetcher_.reset();
   if (fetched) {
     failed_fetch_count_ = local_fetch_error_count_ = 0;
+    fetch_id_ = 0;
     return InstallSnapshot(std::move(*fetched));
   }
   if (std::has_single_bit(static_cast<unsigned>(++failed_fetch_count_))) {

@@ -99,6 +99,7 @@ class ReplicaSlot {
   std::unique_ptr<SnapshotFetcher> fetcher_;
   int failed_fetch_count_ = 0;
   int local_fetch_error_count_ = 0;  // Both count since the last successful fetch.
+  std::uint64_t fetch_id_ = 0;       // See OpenSnapshotRequest.
   std::int64_t next_fetch_tick_ = 0;
   std::int64_t offer_expiry_tick_ = 0;
   // For a damaged checkpoint, while gossip does not list this node as a voter.

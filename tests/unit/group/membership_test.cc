@@ -2,7 +2,6 @@
 
 #include "protocol/frame.h"
 #include "raft/generation.h"
-#include "support/known_bug.h"
 #include "unit/group/toy_cluster.h"
 
 namespace rpstore {
@@ -68,7 +67,7 @@ TEST(GroupFoundingTest, GroupSurvivesALostFoundingReplyAndTheLossOfItsFounder) {
   RunUntilFirstElection(cluster, [&] { cluster.IsolateNode(cluster.a); });
   ASSERT_TRUE(has_dropped_reply);
   cluster.a.machine->CutPower();
-  EXPECT_KNOWN_BUG("lost-founder-leaves-stuck-group", cluster.Write("key", "value"));
+  EXPECT_TRUE(cluster.Write("key", "value"));
 }
 
 TEST(GroupFoundingTest, MembersThatDeletedThemselvesAsNeverStartedRejoin) {
