@@ -133,8 +133,9 @@ class ControlPlaneBenchmark:
             start_time, start_unix_seconds = time.monotonic(), time.time()
             cpu_seconds = self._cluster.measure_cpu_seconds()
             for command_count in itertools.count(1):
-                result = self._cluster.run_command("node", "remove", "--dead", "--accept-data-loss",
-                                                   *addresses, check=False)
+                result = self._cluster.run_command(
+                    "node", "remove", "--dead", "--accept-data-loss", *addresses,
+                    *self._cluster.make_power_off_options(self._lost_nodes), check=False)
                 if result.returncode == 0 or time.monotonic() > start_time + self._options.timeout:
                     break
             command_seconds = time.monotonic() - start_time

@@ -3,8 +3,8 @@
  * Hosts 0 and 1 of five are declared dead, and never learn of it. Host 0 is the holder. Hosts 2 to 4
  * learn of the removal at any time, restart, and report one by one. Any message may be lost or late.
  * Once those three are cut off for good, hosts 5 and 6 may join the pair, and two of the three may
- * seem to be down and in no group. Time passes in ticks, of which the holder's clock misses at most
- * one in every GRANT_TICKS.
+ * seem to be down and in no group. Those two may be drained at any time. Time passes in ticks, of
+ * which the holder's boot clock misses at most one in every GRANT_TICKS.
  *
  * Not modelled: the limit of 14 grants, which needs 30 hosts, and a grantor that forgets the removal.
  *
@@ -16,6 +16,7 @@
  * mutant: NO_MARGIN_FOR_DRIFT
  * mutant: NO_CHECK_BEFORE_THE_ACKNOWLEDGMENT
  * mutant: HOSTS_CHANGE_WITHOUT_RENEWAL
+ * mutant: DRAINS_END_THE_LEASE
  * mutant: RESTART_COUNTS_THE_VIEW
  * mutant: RESTART_GIVES_A_LEASE
  * mutant: RESTART_FORGETS_GRANTS
@@ -58,6 +59,14 @@ inline start_round() {
   granted = BIT(0) | BIT(1) | JOINING
 }
 
+/* A drained host stops counting without a renewal, unless the lease would no longer be required. */
+#define RELEASE_STEP(host) \
+  :: d_step { \
+       HAS(counted, host) && (COUNT(counted) > 4 || DRAINS_END_THE_LEASE) -> \
+       counted = counted & ~BIT(host); \
+       next_counted = next_counted & ~BIT(host) \
+     }
+
 active proctype Holder() {
 end:
   do
@@ -71,6 +80,8 @@ end:
      }
   :: d_step { is_cut_off -> view = view | JOINING }
   :: d_step { is_cut_off -> view = view & ~DROPPED }
+  RELEASE_STEP(3)
+  RELEASE_STEP(4)
   :: d_step { /* It restarts. */
        lease_ticks = RESTART_GIVES_A_LEASE * LEASE_TICKS;
        counted = (RESTART_COUNTS_THE_VIEW -> view : counted);

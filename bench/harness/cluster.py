@@ -215,6 +215,10 @@ class Cluster:
         if previous_ids:
             self.run_command("node", "remove", "--dead", *previous_ids)
 
+    def make_power_off_options(self, lost_nodes: Sequence[Node] = ()) -> list[object]:
+        """Returns the options with which a forced recovery needs no lease to stop `lost_nodes`."""
+        return ["--powered-off", "--remaining-nodes", len(self.nodes) - len(lost_nodes)]
+
     def wait_until_groups_are_founded(self) -> None:
         wait_until(lambda: self.get_status()["groups"] >= _GROUPS_PER_NODE * len(self.nodes),
                    "every node has founded its groups")

@@ -17,6 +17,8 @@ Cost: in a cluster of five hosts, three that restart together wait while both ot
 **The lease.** Eight dead nodes that are adjacent in id order were a majority of the first one's sample of 15, in a cluster of any size. They still confirm each other, but get no
 [membership lease](../membership-lease.md), which needs a majority of all hosts or 15. What a dead majority acknowledges can be read with `rpstore salvage`.
 
+**The refusal.** The command now [computes](../counted-hosts.md) whether a lease stops the nodes, and otherwise refuses until the operator states that they are powered off. The bug needs a false statement.
+
 **Why the rest has no fix.** Take four of seven nodes that restart and reach only each other. In one run the other three are switched off. In another they have declared the four dead and serve.
 The four have the same disks and receive the same messages in both, so a rule that serves in the first run serves in the second. Only a rule that waits for every host is safe, and with it one missing machine
 would stop any cluster after a restart of all processes. Counting only confirmed hosts is that rule or a deadlock, since nobody is confirmed at first. Time does not help, since the removal can happen at any moment of the downtime.
@@ -24,4 +26,4 @@ The same holds for any majority whose other hosts refuse connections, or that ne
 
 etcd and TiKV [leave this to the operator](k2-dead-nodes-keep-acknowledging.md) too.
 
-**Tests:** `DeadMajorityTest.ThreeOfFiveNodesDoNotConfirmEachOther`, `AdjacentDeadNodesTest`; `spec/restart_confirmation.pml`. `FourOfSevenNodesDoNotConfirmEachOther` is the expected failure.
+**Tests:** `DeadMajorityTest.ThreeOfFiveNodesDoNotConfirmEachOther`, `AdjacentDeadNodesTest`, `MembershipLeaseTest.MajorityMustBePoweredOff`; `spec/restart_confirmation.pml`. `FourOfSevenNodesDoNotConfirmEachOther` is the expected failure.

@@ -15,7 +15,9 @@
 **The lease.** This entry used to reject a lease, because safety would depend on clocks and a cluster of three has no other host to grant one. The first needs only a bound on their rates, and the second
 excludes only that size. With the [membership lease](../membership-lease.md), a dead minority of under 15 hosts stops before its ranges serve elsewhere. What it acknowledged until then is on its disks, and `rpstore salvage` reads it.
 
-**What remains.** Two of three hosts see the same as when the third has failed, and must serve then. So does any dead majority, or 15 hosts, or a node with `--no-membership-lease`. A suspended machine keeps the rest of its lease.
+**The refusal.** The command [computes](../counted-hosts.md) whether a lease stops the nodes, and otherwise refuses until the operator states that they are powered off. The lease also runs on the boot clock, so a suspension uses it up.
+
+**What remains** needs a false statement. Two of three hosts see the same as when the third has failed, and must serve then. So does any dead majority, or 15 hosts, or a node with `--no-membership-lease`.
 Their writes can be salvaged, but their reads are stale.
 
 **Other systems** leave the whole case to the operator. A proposed page of etcd's manual warns that `--force-new-cluster` panics if other members are still alive ([pull request 9177](https://github.com/etcd-io/etcd/pull/9177)).

@@ -21,7 +21,8 @@ it receives the same frames. Any rule therefore decides both alike:
 | Let the newer copy win once the two meet | The recovered group has acknowledged writes by then, and those would be lost instead |
 | Merge the two copies | Both may have acknowledged an `insert` of one key, and an absent key may have been erased |
 
-The operator alone can tell the runs apart, so the runbook asks for a comparison of `status` with the machines.
+The operator alone can tell the runs apart, so the command [asks](../counted-hosts.md) for `--remaining-nodes` whenever the dead nodes could have moved replicas without a survivor, and refuses if it knows another number.
+The bug now needs a wrong number, or a program that omits `remaining_nodes`.
 
 **Recovery.** The missed node now [retains its copy](../retained-copies.md), and the survivor the state from which it recovered. A three-way merge answers the last objection above: that base
 tells an erased key from one that never arrived, and a key that both sides changed is reported. Reads are stale until the operator merges.
@@ -30,4 +31,4 @@ tells an erased key from one that never arrived, and a key that both sides chang
 they cannot return and conflict with the recovered state (pull request 75489).
 
 **Tests.** `UnknownSuccessorTest.RecoveryWaitsForANodeThatOnlyTheCallerReaches`, `test_recovery_waits_for_a_seed_that_the_survivor_does_not_know`.
-`UnknownSuccessorTest.RecoveryWaitsForANodeThatNobodyReaches` is the expected failure for the stale read, and then merges. `MissedSuccessorTest` covers each way in which the node returns, and `StoppedSuccessorTest` checks the argument.
+`RecoveryWaitsForANodeThatTheOperatorCounts` checks the number. `RecoveryWaitsForANodeThatTheOperatorHasForgotten` is the expected failure for the stale read, and then merges. `MissedSuccessorTest` covers each way in which the node returns, and `StoppedSuccessorTest` checks the argument.

@@ -29,15 +29,16 @@ std::vector<std::string> GetNodeNames(const Invocation& invocation) {
   return invocation.arguments.at("nodes").get<std::vector<std::string>>();
 }
 
-// A forced recovery needs an answer from every host that it does not name. An election would only
-// lengthen its list of ranges.
-RetryPolicy MakeRecoveryRetryPolicy(Invocation& invocation) {
-  const auto select = [names = GetNodeNames(invocation)](const ClusterReport& cluster) {
+// A forced recovery needs an answer from every host that it does not name. An election would
+// lengthen its list of ranges, or make a lossless removal look like a loss.
+RetryPolicy MakeDeadRemovalRetryPolicy(Invocation& invocation, bool is_forced) {
+  const auto select = [names = GetNodeNames(invocation), is_forced](const ClusterReport& cluster) {
     const Result<NodeSet> named = ResolveNodes(cluster, names, /*prefer_up=*/false);
     if (!named) return RetrySelection();
     RetrySelection selection = SelectElectingGroups(cluster);
     // Any retry includes the named nodes, since one that has returned meanwhile must be refused.
-    if (!selection.groups.empty() || !cluster.ListUnresponsiveHosts(*named).empty()) {
+    if (!selection.groups.empty() ||
+        (is_forced && !cluster.ListUnresponsiveHosts(*named).empty())) {
       selection.nodes = SelectUnresponsiveNodes(cluster).nodes;
     }
     return selection;
@@ -46,8 +47,20 @@ RetryPolicy MakeRecoveryRetryPolicy(Invocation& invocation) {
   return {std::min(kMaxRetryPeriod, remaining / 2), select, &invocation.step_timer};
 }
 
+DeadRemovalOptions ParseDeadRemovalOptions(const nlohmann::json& arguments) {
+  DeadRemovalOptions options{.accepts_data_loss = arguments.value("accept_data_loss", false),
+                             .lists_only = arguments.value("list_only", false),
+                             .expected_list_id = arguments.value("list_id", ""),
+                             .are_powered_off = arguments.value("powered_off", false)};
+  if (arguments.contains("remaining_nodes")) {
+    options.remaining_host_count = arguments.at("remaining_nodes").get<std::size_t>();
+  }
+  return options;
+}
+
 // Passes a report and the named nodes to `done`.
-void ResolveNamedNodes(const InvocationPointer& invocation, bool prefer_up, RetryPolicy retries,
+void ResolveNamedNodes(const InvocationPointer& invocation, bool prefer_up,
+                       CollectionOptions options,
                        Callback<const ClusterReportPointer&, const NodeSet&> done) {
   NodeSet asked_nodes;
   for (const auto& [id, node] : invocation->context.membership.nodes()) asked_nodes.insert(id);
@@ -64,9 +77,13 @@ void ResolveNamedNodes(const InvocationPointer& invocation, bool prefer_up, Retr
                                          "node {} joined during the command; nothing was changed",
                                          FormatHexId(node)));
     }
+    // The report lacks these groups, so all their members may stop before they have gossiped.
+    for (const auto& [group, generation] : cluster->unpublished_retirements) {
+      invocation->context.membership.PublishGroupRetired(group, generation);
+    }
     done(cluster, *nodes);
   };
-  CollectReportAndSearchCoverage(invocation, {.retries = std::move(retries)}, std::move(resolve));
+  CollectReportAndSearchCoverage(invocation, std::move(options), std::move(resolve));
 }
 
 }  // namespace
@@ -82,13 +99,14 @@ void RunNodeDrain(const InvocationPointer& invocation) {
 
 void RunNodeRemove(const InvocationPointer& invocation) {
   const bool dead = invocation->arguments.value("dead", false);
-  const DeadRemovalOptions options{invocation->arguments.value("accept_data_loss", false),
-                                   invocation->arguments.value("list_only", false),
-                                   invocation->arguments.value("list_id", "")};
+  const DeadRemovalOptions options = ParseDeadRemovalOptions(invocation->arguments);
   const auto running_nodes =
       invocation->arguments.value("running_nodes", std::map<std::string, std::string>());
-  const RetryPolicy retries =
-      dead && options.accepts_data_loss ? MakeRecoveryRetryPolicy(*invocation) : RetryPolicy();
+  CollectionOptions collection;
+  collection.request.set_lists_retained_copies(!dead);
+  if (dead && (options.accepts_data_loss || !options.lists_only)) {
+    collection.retries = MakeDeadRemovalRetryPolicy(*invocation, options.accepts_data_loss);
+  }
   const auto remove_nodes = [=](const auto& cluster, const NodeSet& nodes) {
     const Status status = CheckRunningNodesAreKnown(
         *cluster, running_nodes, invocation->context.membership.self().peer.address);
@@ -98,7 +116,7 @@ void RunNodeRemove(const InvocationPointer& invocation) {
       return invocation->reply(FormatJson({{"nodes", ListNodeAddresses(*cluster, nodes)}}));
     DrainNodes(invocation, cluster, nodes, NodeMode::kRemoved);
   };
-  ResolveNamedNodes(invocation, /*prefer_up=*/!dead, retries, remove_nodes);
+  ResolveNamedNodes(invocation, /*prefer_up=*/!dead, std::move(collection), remove_nodes);
 }
 
 void RunNodeSafeToStop(const InvocationPointer& invocation) {

@@ -28,7 +28,8 @@ bool HasSiblingWithSameIndex(const ClusterReport& cluster, const NodeInfo& node)
 // Returns the event loops of the hosts that `name` denotes. A node that lost its disk shares its
 // address with its successor. An address names the host that is up if `prefer_up`, and otherwise
 // those that are down. A host is up if any of its loops answered. Without `prefer_up`, the id of a
-// loop that its host has replaced names only that loop. With it, dead loops come last.
+// loop that its host has replaced names only that loop. With it, dead loops and those of a
+// removed host that is down come last.
 NodeSet ResolveName(const ClusterReport& cluster, const std::string& name, bool prefer_up) {
   std::set<HostId> matching_hosts;
   std::set<HostId> up_hosts;
@@ -50,8 +51,9 @@ NodeSet ResolveName(const ClusterReport& cluster, const std::string& name, bool 
          HasSiblingWithSameIndex(cluster, node))) {
       return {id};
     }
-    const bool is_dead = prefer_up && node.mode >= NodeMode::kDead;
-    (is_dead ? departed : is_host_up == prefer_up ? preferred : others).insert(id);
+    const bool has_departed =
+        prefer_up && node.mode >= (is_host_up ? NodeMode::kDead : NodeMode::kRemoved);
+    (has_departed ? departed : is_host_up == prefer_up ? preferred : others).insert(id);
   }
   return !preferred.empty() ? preferred : !others.empty() ? others : departed;
 }

@@ -200,17 +200,9 @@ void SummarizeNodes(json& status) {
   for (auto& [name, zone] : zones) entries.push_back(std::move(zone));
 }
 
-// Only the largest zone can have half of the hosts.
 void MarkZoneNeededForLeases(const ClusterReport& cluster, json& zones) {
-  const auto largest = std::ranges::max_element(zones, {}, [](const json& zone) {
-    return zone.value("nodes_up", 0) + zone.value("nodes_down", 0);
-  });
-  for (json& zone : zones) {
-    const auto is_in_zone = [name = zone.value("zone", "")](const NodeInfo& node) {
-      return node.zone == name;
-    };
-    zone["needed_for_leases"] = &zone == &*largest && WouldLeasesExpire(cluster, is_in_zone);
-  }
+  const std::optional<std::string> needed_zone = FindZoneNeededForLeases(cluster);
+  for (json& zone : zones) zone["needed_for_leases"] = zone.value("zone", "") == needed_zone;
 }
 
 json ListDuplicateNodes(const ClusterReport& cluster) {

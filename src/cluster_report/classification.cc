@@ -45,16 +45,21 @@ void RankReplicas(GroupReport& group) {
 }
 
 // A retirement does not apply to a group that a forced recovery has since continued without it.
+// Records in `cluster` one that only a replica reports.
 bool IsLastGenerationRetired(const MembershipSnapshot& membership, GroupId id,
-                             const GroupReport& group) {
+                             const GroupReport& group, ClusterReport& cluster) {
   std::uint64_t generation = raft::GetRouteGeneration(group.route.version);
   for (const wire::ReplicaReport* replica : ListAllReplicas(group)) {
     generation = std::max(generation, raft::GetGeneration(Term{replica->last_term()}));
   }
   const auto retirement = membership.retired_generations.find(id);
+  if (retirement != membership.retired_generations.end() && retirement->second >= generation) {
+    return true;
+  }
   const wire::ReplicaReport& best = group.GetBestReplica();
-  return (retirement != membership.retired_generations.end() && retirement->second >= generation) ||
-         (best.retired() && raft::GetGeneration(Term{best.last_term()}) == generation);
+  if (!best.retired() || raft::GetGeneration(Term{best.last_term()}) != generation) return false;
+  cluster.unpublished_retirements[id] = generation;
+  return true;
 }
 
 // Returns `voter` with its current address.
@@ -216,7 +221,7 @@ ClusterReport ClassifyCluster(const MembershipSnapshot& membership,
   for (const auto& [id, generation] : membership.retired_generations)
     cluster.retired_groups.insert(id);
   for (auto& [id, group] : groups) {
-    if (IsLastGenerationRetired(membership, id, group)) continue;
+    if (IsLastGenerationRetired(membership, id, group, cluster)) continue;
     cluster.retired_groups.erase(id);
     ClassifyGroup(cluster, accepted_leaders.at(id), group);
     const wire::ReplicaReport& best = group.GetBestReplica();

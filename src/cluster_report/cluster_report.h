@@ -154,6 +154,8 @@ struct ClusterReport {
   std::map<GroupId, GroupReport> unlisted_groups;
   // Those that a report or the removal record names, and whose last generation gossip has retired.
   std::set<GroupId> retired_groups;
+  // The generations whose retirement a replica has applied, while gossip does not have it yet.
+  std::map<GroupId, std::uint64_t> unpublished_retirements;
 
   // Of the collecting node. See ComputeNodeListDigest and ComputeDeadNodesDigest.
   std::uint64_t node_list_digest = 0;

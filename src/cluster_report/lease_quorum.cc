@@ -2,6 +2,9 @@
 
 #include <absl/algorithm/container.h>
 
+#include <algorithm>
+#include <map>
+
 #include "lease/lease_holder.h"
 #include "runtime/address.h"
 
@@ -45,6 +48,45 @@ bool WouldNextRenewalFail(const ClusterReport& cluster,
                          [&](std::uint64_t host) { return running_hosts.contains(HostId{host}); });
     return grantor_count < LeaseHolder::CountRequiredGrants(report.lease_hosts().size() + 1);
   });
+}
+
+// Only the zone with the most hosts in groups can have half of them.
+std::optional<std::string> FindZoneNeededForLeases(const ClusterReport& cluster) {
+  std::map<std::string, std::set<std::string_view>> hosts_by_zone;
+  for (const auto& [id, group] : cluster.groups) {
+    for (const Peer& member : group.route.members) {
+      const NodeInfo& node = cluster.nodes.at(member.id);
+      if (node.mode >= NodeMode::kRemoved) continue;
+      hosts_by_zone[node.zone].insert(GetHostAddress(node.peer.address));
+    }
+  }
+  const auto largest = std::ranges::max_element(
+      hosts_by_zone, {}, [](const auto& entry) { return entry.second.size(); });
+  const auto is_in_zone = [&](const NodeInfo& node) { return node.zone == largest->first; };
+  if (largest == hosts_by_zone.end() || !WouldLeasesExpire(cluster, is_in_zone)) return {};
+  return largest->first;
+}
+
+bool MayKeepLease(const ClusterReport& cluster, const NodeInfo& node, const NodeSet& dead_nodes) {
+  const LeaseQuorum& quorum = node.lease_quorum;
+  std::set<HostId> responsive_hosts = {node.host};
+  for (const auto& [id, report] : cluster.reports) {
+    responsive_hosts.insert(cluster.nodes.at(id).host);
+  }
+  std::set<HostId> grantors(quorum.hosts.begin(), quorum.hosts.end());
+  std::set<HostId> counted_hosts = grantors;
+  for (const auto& [id, state] : cluster.node_states) {
+    const NodeInfo& other = cluster.GetNode(id);
+    const bool is_forgotten_removal =
+        other.mode == NodeMode::kRemoved && !cluster.nodes.contains(id);
+    if (quorum.hosts.empty() && !is_forgotten_removal) grantors.insert(other.host);
+    if (other.mode >= NodeMode::kRemoved && !dead_nodes.contains(id))
+      counted_hosts.erase(other.host);
+  }
+  std::erase_if(grantors, [&](HostId host) { return responsive_hosts.contains(host); });
+  return grantors.size() >= quorum.grant_count ||
+         (!quorum.hosts.empty() &&
+          grantors.size() >= LeaseHolder::CountRequiredGrants(counted_hosts.size() + 1));
 }
 
 }  // namespace rpstore

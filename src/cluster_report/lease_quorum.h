@@ -2,6 +2,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
+#include <string>
+
 #include "cluster_report/cluster_report.h"
 
 namespace rpstore {
@@ -16,5 +19,12 @@ bool WouldLeasesExpire(const ClusterReport& cluster,
 // renewal that follows its rebuild, and a stop that prevents this renewal would leave it counted.
 bool WouldNextRenewalFail(const ClusterReport& cluster,
                           absl::FunctionRef<bool(const NodeInfo&)> is_stopped);
+
+// Returns the zone without which the leases would expire, if there is one.
+std::optional<std::string> FindZoneNeededForLeases(const ClusterReport& cluster);
+
+// Returns whether `node` could hold a membership lease behind a partition, together with the other
+// nodes that did not answer. It may know of any earlier removal, but not of that of `dead_nodes`.
+bool MayKeepLease(const ClusterReport& cluster, const NodeInfo& node, const NodeSet& dead_nodes);
 
 }  // namespace rpstore

@@ -222,6 +222,7 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
   }
   if (!selection.empty()) return report;
   report.set_unwritten_copy_count(context.groups.GetUnwrittenCopyCount());
+  report.set_has_discardable_copy(context.groups.HasDiscardableState());
   if (request.lists_retained_copies()) DescribeRetainedCopies(context.groups, report);
   report.set_node_list_digest(ComputeNodeListDigest(context.membership));
   for (const GroupId group : ListAbsentGroups(context)) report.add_absent_groups(ToInteger(group));

@@ -60,10 +60,12 @@ placement::GroupSnapshot Balancer::MeasureGroup(BucketGroup& group) const {
   if (!snapshot.is_leader) return snapshot;
   snapshot.has_relays = context_.has_relays(group.replica().group());
   const ReplicaStatus status = group.replica().GetStatus();
+  const bool is_draining = context_.IsDraining(context_.GetSelfId());  // It cannot replace itself.
   for (const MemberStatus& member : status.members) {
     // A new leader would abandon a change of members.
     if (!status.changing_members && member.caught_up && !member.learner &&
-        member.peer.id != context_.GetSelfId() && !context_.LacksLease(member.peer.id) &&
+        member.peer.id != context_.GetSelfId() &&
+        (is_draining || !context_.LacksLease(member.peer.id)) &&
         !unanswered_ping_times_.contains(member.peer.id)) {
       snapshot.successors.push_back(member.peer.id);
     }

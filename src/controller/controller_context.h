@@ -30,6 +30,7 @@ class ControllerContext : public NodeContext {
 
   // Whether the last load sample of `node` says that it has no membership lease.
   bool LacksLease(NodeId node) const;
+  bool IsDraining(NodeId node) const { return membership.GetNodeMode(node) == NodeMode::kDraining; }
 
   // Makes a call whose reply has no content.
   void CallForStatus(const Peer& peer, MessageType type, const MessageBody& request,

@@ -31,7 +31,7 @@ void LeadershipReleaser::ReleaseLeadershipsWithoutLease() {
     std::vector<NodeId> successors;
     for (const MemberStatus& member : replica->GetStatus().members) {
       if (member.caught_up && !member.learner && member.peer.id != context_.GetSelfId() &&
-          !context_.LacksLease(member.peer.id)) {
+          !context_.LacksLease(member.peer.id) && !context_.IsDraining(member.peer.id)) {
         successors.push_back(member.peer.id);
       }
     }

@@ -441,7 +441,11 @@ void MemberManager::ReplaceMember(GroupId group, std::uint64_t route_version, No
   if (replica == nullptr || !replica->IsLeader() || replica->GetRoute().version != route_version) {
     return;
   }
-  if (!context_.lease.CheckMoveTarget(replacement.id).ok()) return;
+  // Nodes that started empty must be drained before their disks, which the lease needs, can return.
+  const auto is_draining = [this](const Peer& member) { return context_.IsDraining(member.id); };
+  const bool needs_lease = std::ranges::none_of(replica->GetRoute().members, is_draining) ||
+                           !context_.lease.CountsNode(replacement.id);
+  if (needs_lease && !context_.lease.CheckMoveTarget(replacement.id).ok()) return;
   const Status status = (replica->*replace)(leaving, replacement);
   if (status.ok()) context_.runtime.HitProbe("lifecycle.replacement_started");
 }

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
+#include "lease/membership_lease.h"
 #include "runtime/address.h"
 
 namespace rpstore {
@@ -23,11 +24,14 @@ constexpr int kRoundsPerWarning = 150;
 RestartConfirmer::RestartConfirmer(ControllerContext& context)
     : context_(context),
       round_timer_(context.runtime.ScheduleRepeating(kRoundInterval, [this] { RunRound(); })) {
-  for (const auto& [id, node] : context_.membership.nodes())
+  for (const auto& [id, node] : context_.membership.nodes()) {
     known_addresses_[id] = node.peer.address;
+    if (context_.lease.GetExcludedHosts().contains(node.host)) excluded_nodes_.insert(id);
+  }
   for (const Replica* replica : context_.groups.ListReplicas()) {
     for (const MemberStatus& member : replica->GetStatus().members) {
       known_addresses_.try_emplace(member.peer.id, member.peer.address);
+      excluded_nodes_.erase(member.peer.id);
     }
   }
   context_.SetHandler<wire::SaveRemovalRequest>(
@@ -116,7 +120,10 @@ std::set<std::string> RestartConfirmer::SelectHosts(std::size_t max_count) const
   for (std::size_t count = 1; count < known_addresses_.size() && hosts.size() < max_count;
        ++count) {
     if (++next == known_addresses_.end()) next = known_addresses_.begin();
-    if (membership.GetNodeMode(next->first) >= NodeMode::kRemoved) continue;
+    if (membership.GetNodeMode(next->first) >= NodeMode::kRemoved ||
+        excluded_nodes_.contains(next->first)) {
+      continue;
+    }
     const auto current = membership.nodes().find(next->first);
     hosts.emplace(GetHostAddress(
         current == membership.nodes().end() ? next->second : current->second.peer.address));

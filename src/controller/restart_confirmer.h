@@ -50,6 +50,7 @@ class RestartConfirmer {
 
   ControllerContext& context_;
   std::map<NodeId, std::string> known_addresses_;
+  std::set<NodeId> excluded_nodes_;  // At the start. See MembershipLease::GetExcludedHosts.
   std::map<std::string, Poll> polls_;
   std::string last_polled_address_ = context_.membership.self().peer.address;
   int round_count_ = 0;

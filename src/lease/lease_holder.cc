@@ -16,8 +16,10 @@ constexpr Duration kReplyTimeoutWithoutLease = std::chrono::seconds(1);
 LeaseHolder::LeaseHolder(const std::set<HostId>& hosts, bool is_enforced)
     : hosts_(hosts), is_enforced_(is_enforced) {}
 
-void LeaseHolder::StartEnforcing(TimePoint now) {
-  if (!std::exchange(is_enforced_, true) && IsRequired()) expiry_time_ = now + kLeaseDuration;
+void LeaseHolder::StartEnforcing(BootTime now) {
+  if (std::exchange(is_enforced_, true) || !IsRequired()) return;
+  expiry_time_ = now + kLeaseDuration;
+  has_ungranted_time_ = true;
 }
 
 void LeaseHolder::RemoveHosts(absl::FunctionRef<bool(HostId)> is_selected) {
@@ -26,7 +28,7 @@ void LeaseHolder::RemoveHosts(absl::FunctionRef<bool(HostId)> is_selected) {
   if (next_hosts_) std::erase_if(*next_hosts_, is_selected);
 }
 
-void LeaseHolder::StartRound(TimePoint now, std::optional<std::set<HostId>> next_hosts) {
+void LeaseHolder::StartRound(BootTime now, std::optional<std::set<HostId>> next_hosts) {
   is_round_complete_ = false;
   round_start_time_ = now;
   has_round_sent_requests_ = false;
@@ -35,22 +37,23 @@ void LeaseHolder::StartRound(TimePoint now, std::optional<std::set<HostId>> next
   // If a fourth host is added, this is the time for the first renewal. No host reports it to a
   // forced recovery, so it is short.
   expiry_time_ = now + kRoundInterval;
+  has_ungranted_time_ = true;
   CompleteRound();
 }
 
-bool LeaseHolder::IsGrantExpected(const HostState& state, TimePoint now) const {
+bool LeaseHolder::IsGrantExpected(const HostState& state, BootTime now) const {
   if (state.granted_request_time >= round_start_time_) return true;
   const Duration timeout = IsHeld(now) ? kReplyTimeout : kReplyTimeoutWithoutLease;
   return state.IsUnanswered() && !state.has_failed && now < state.request_time + timeout;
 }
 
-std::size_t LeaseHolder::CountMissingRequests(TimePoint now) const {
+std::size_t LeaseHolder::CountMissingRequests(BootTime now) const {
   const std::size_t expected_count = std::ranges::count_if(
       states_, [&](const auto& entry) { return IsGrantExpected(entry.second, now); });
   return GetRequiredGrantCount() - std::min(expected_count, GetRequiredGrantCount());
 }
 
-std::vector<HostId> LeaseHolder::StartRequests(TimePoint now, std::span<const HostId> candidates) {
+std::vector<HostId> LeaseHolder::StartRequests(BootTime now, std::span<const HostId> candidates) {
   // Some replacements are silent too, and a node without a lease must not wait for one of them.
   const bool adds_spares = has_round_sent_requests_ || !IsHeld(now);
   const std::size_t request_count = CountMissingRequests(now) * (adds_spares ? 2 : 1);
@@ -77,21 +80,22 @@ std::vector<HostId> LeaseHolder::StartRequests(TimePoint now, std::span<const Ho
   return selected;
 }
 
-void LeaseHolder::RecordGrant(HostId host, TimePoint request_time) {
+void LeaseHolder::RecordGrant(HostId host, BootTime request_time) {
   if (!hosts_.contains(host) || !IsRequired()) return;
-  TimePoint& granted_time = states_[host].granted_request_time;
+  BootTime& granted_time = states_[host].granted_request_time;
   granted_time = std::max(granted_time, request_time);
   if (states_.size() < GetRequiredGrantCount()) return;
-  std::vector<TimePoint> times;
+  std::vector<BootTime> times;
   times.reserve(states_.size());
   for (const auto& [id, state] : states_) times.push_back(state.granted_request_time);
   const auto oldest_needed = times.begin() + static_cast<int>(GetRequiredGrantCount()) - 1;
   std::ranges::nth_element(times, oldest_needed, std::greater());
+  if (*oldest_needed + kLeaseDuration >= expiry_time_) has_ungranted_time_ = false;
   expiry_time_ = std::max(expiry_time_, *oldest_needed + kLeaseDuration);
   if (*oldest_needed >= round_start_time_) CompleteRound();
 }
 
-void LeaseHolder::RecordFailure(HostId host, TimePoint request_time) {
+void LeaseHolder::RecordFailure(HostId host, BootTime request_time) {
   const auto entry = states_.find(host);
   if (entry != states_.end() && entry->second.request_time == request_time) {
     entry->second.has_failed = true;

@@ -5,6 +5,9 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
+
+#include "lease/lease_holder.h"
 #include "runtime/address.h"
 
 namespace rpstore {
@@ -12,6 +15,17 @@ namespace {
 
 bool IsOtherMember(const Membership& membership, const NodeInfo& node) {
   return node.host != membership.self().host && node.mode < NodeMode::kRemoved;
+}
+
+// The id of a host is that of its first event loop, whose mode the others share.
+NodeId GetFirstLoop(HostId host) { return NodeId{ToInteger(host)}; }
+
+NodeMode GetHostMode(const Membership& membership, HostId host) {
+  return membership.GetNodeMode(GetFirstLoop(host));
+}
+
+bool MayServe(const Membership& membership, const NodeInfo& node) {
+  return node.mode == NodeMode::kActive && !membership.IsNodeSuspected(node.peer.id);
 }
 
 // Returns the other hosts that have a selected event loop in a gossiped route. Reads the routes
@@ -49,6 +63,12 @@ std::set<HostId> DropReplacedHosts(const Membership& membership, const std::set<
   return kept_hosts;
 }
 
+void EraseHostsInGroups(const Membership& membership, std::set<HostId>& hosts) {
+  if (hosts.empty()) return;
+  const auto is_selected = [&](const NodeInfo& node) { return hosts.contains(node.host); };
+  for (const HostId host : FindHostsInGroups(membership, is_selected)) hosts.erase(host);
+}
+
 }  // namespace
 
 std::set<HostId> ListKnownHosts(const Membership& membership) {
@@ -64,23 +84,61 @@ std::set<HostId> SelectNextHosts(const Membership& membership, const std::set<Ho
   for (const auto& [id, node] : membership.nodes()) {
     if (node.up && hosts.contains(node.host)) next_hosts.insert(node.host);
   }
-  next_hosts.merge(FindHostsInGroups(
-      membership, [&](const NodeInfo& node) { return !next_hosts.contains(node.host); }));
-  return DropReplacedHosts(membership, next_hosts);
+  next_hosts.merge(FindHostsInGroups(membership, [&](const NodeInfo& node) {
+    return !next_hosts.contains(node.host) &&
+           (hosts.contains(node.host) || MayServe(membership, node));
+  }));
+  next_hosts = DropReplacedHosts(membership, next_hosts);
+  for (const auto& [id, node] : membership.nodes()) {
+    if (next_hosts.size() + 2 != LeaseHolder::kMinHostCount) break;
+    if (IsOtherMember(membership, node) && node.mode == NodeMode::kDraining &&
+        !membership.IsNodeSuspected(id)) {
+      next_hosts.insert(node.host);
+    }
+  }
+  return next_hosts;
 }
 
-// The id of a host is that of its first event loop, whose mode the others share.
 std::set<HostId> ListReleasedHosts(const Membership& membership, const std::set<HostId>& hosts) {
   std::set<HostId> released;
   for (const HostId host : hosts) {
-    if (membership.GetNodeMode(NodeId{ToInteger(host)}) != NodeMode::kActive) released.insert(host);
+    if (GetHostMode(membership, host) != NodeMode::kActive) released.insert(host);
   }
-  if (released.empty()) return released;
-  for (const HostId host : FindHostsInGroups(
-           membership, [&](const NodeInfo& node) { return released.contains(node.host); })) {
-    released.erase(host);
+  EraseHostsInGroups(membership, released);
+  std::vector<HostId> drained(released.begin(), released.end());
+  std::erase_if(drained,
+                [&](HostId host) { return GetHostMode(membership, host) != NodeMode::kDraining; });
+  absl::c_stable_partition(
+      drained, [&](HostId host) { return !membership.IsNodeSuspected(GetFirstLoop(host)); });
+  for (const HostId host : drained) {
+    if (hosts.size() + 1 - released.size() < LeaseHolder::kMinHostCount) released.erase(host);
   }
   return released;
+}
+
+std::set<HostId> ListExcludedHosts(const Membership& membership, const std::set<HostId>& hosts) {
+  std::set<HostId> excluded;
+  std::set<HostId> serving;
+  for (const auto& [id, node] : membership.nodes()) {
+    if (!IsOtherMember(membership, node) || hosts.contains(node.host)) continue;
+    (MayServe(membership, node) ? serving : excluded).insert(node.host);
+  }
+  for (const HostId host : serving) excluded.erase(host);
+  EraseHostsInGroups(membership, excluded);
+  return excluded;
+}
+
+LeaseQuorum ComputeLeaseQuorum(const Membership& membership, const std::set<HostId>& hosts) {
+  const std::size_t active_count = absl::c_count_if(
+      hosts, [&](HostId host) { return GetHostMode(membership, host) == NodeMode::kActive; });
+  const std::size_t host_count =
+      std::max(active_count + 1, std::min(hosts.size() + 1, LeaseHolder::kMinHostCount));
+  LeaseQuorum quorum{static_cast<std::uint32_t>(LeaseHolder::CountRequiredGrants(host_count))};
+  if (quorum.grant_count > 0 && quorum.grant_count < LeaseHolder::kMaxGrantCount &&
+      hosts.size() <= 2 * LeaseHolder::kMaxGrantCount) {
+    quorum.hosts.assign(hosts.begin(), hosts.end());
+  }
+  return quorum;
 }
 
 std::vector<const NodeInfo*> ListGrantors(const Membership& membership) {

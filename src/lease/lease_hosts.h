@@ -11,13 +11,23 @@ namespace rpstore {
 // Returns the hosts that are not removed. A node counts them if it has not saved its hosts.
 std::set<HostId> ListKnownHosts(const Membership& membership);
 
-// Returns the hosts to count after a renewal by `hosts`: those that are in a group, and those of
-// `hosts` that are up. `up` alone adds none, since every saved node seems up just after a start.
+// Returns the hosts to count after a renewal by `hosts`: those of them that are up or in a group,
+// and the active, unsuspected hosts that are in a group. A route alone adds none, since that of a
+// restarted replica may name hosts that were lost or drained long ago. A running drained host
+// is added if that makes the lease required.
 std::set<HostId> SelectNextHosts(const Membership& membership, const std::set<HostId>& hosts);
 
 // Returns those of `hosts` that an operator may switch off together: the removed, the dead, and
-// the drained ones.
+// the drained ones. It omits as many drained ones as the lease needs to stay required, so that
+// only a renewal drops those.
 std::set<HostId> ListReleasedHosts(const Membership& membership, const std::set<HostId>& hosts);
+
+// Returns the known hosts that no majority needs: those that are not among the counted `hosts`, are
+// in no group, and are suspected or drained.
+std::set<HostId> ListExcludedHosts(const Membership& membership, const std::set<HostId>& hosts);
+
+// Returns the quorum of a node that counts `hosts`, once it has released the draining ones.
+LeaseQuorum ComputeLeaseQuorum(const Membership& membership, const std::set<HostId>& hosts);
 
 // Returns one event loop of each host: those that are up first, and each part in the order of the
 // ids that follow this node's. Ids are random, so every loop gets a similar number of requests.

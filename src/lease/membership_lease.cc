@@ -41,8 +41,11 @@ MembershipLease::MembershipLease(Runtime& runtime, Transport& transport, Metrics
                         [this](const Incoming& incoming) { HandleRenewal(incoming); });
   membership.AddListener(guard_.Wrap([this](MembershipChange change) {
     if (change == MembershipChange::kNodes) grantors_.clear();
-    if (change != MembershipChange::kPageBounds) are_hosts_stable_ = false;
+    if (change != MembershipChange::kPageBounds && change != MembershipChange::kLeaseQuorums) {
+      are_hosts_stable_ = false;
+    }
   }));
+  PublishQuorum();
 }
 
 MembershipLease::~MembershipLease() { transport_.SetHandler(MessageType::kRenewLease, nullptr); }
@@ -65,6 +68,17 @@ Status MembershipLease::CheckMoveTarget(NodeId node) const {
   return MakeStatus(StatusCode::kUnavailable,
                     "node {:016x} joined after the last renewal of the membership lease",
                     ToInteger(node));
+}
+
+bool MembershipLease::CountsNode(NodeId node) const {
+  const auto entry = membership_.nodes().find(node);
+  return entry != membership_.nodes().end() && (entry->second.host == membership_.self().host ||
+                                                holder_.ListHosts().contains(entry->second.host));
+}
+
+const std::set<HostId>& MembershipLease::GetExcludedHosts() const {
+  if (!excluded_hosts_) excluded_hosts_ = ListExcludedHosts(membership_, holder_.ListHosts());
+  return *excluded_hosts_;
 }
 
 Duration MembershipLease::GetDeadLeaseTime() const {
@@ -116,18 +130,22 @@ bool MembershipLease::KnowsUnadmittedHost() const {
   });
 }
 
-void MembershipLease::StartRound(TimePoint now, const std::set<HostId>& hosts) {
+void MembershipLease::StartRound(BootTime now, const std::set<HostId>& hosts) {
   const bool was_complete = holder_.IsRoundComplete();
   if (was_complete) completed_round_hosts_.swap(current_round_hosts_);
   current_round_hosts_.clear();
-  for (const auto& [id, node] : membership_.nodes()) current_round_hosts_.insert(node.host);
+  bool has_open_suspicion = false;  // Its refutation raises no MembershipChange.
+  for (const auto& [id, node] : membership_.nodes()) {
+    current_round_hosts_.insert(node.host);
+    has_open_suspicion |= node.up && membership_.IsNodeSuspected(id);
+  }
   std::set<HostId> next_hosts = SelectNextHosts(membership_, hosts);
-  are_hosts_stable_ =
-      was_complete && next_hosts == hosts && current_round_hosts_ == completed_round_hosts_;
+  are_hosts_stable_ = was_complete && !has_open_suspicion && next_hosts == hosts &&
+                      current_round_hosts_ == completed_round_hosts_;
   holder_.StartRound(now, std::move(next_hosts));
 }
 
-void MembershipLease::UpdateHosts(TimePoint now) {
+void MembershipLease::UpdateHosts(BootTime now) {
   const std::set<HostId> hosts = holder_.ListHosts();
   SaveHosts(hosts);
   // An early round lets a new host receive replicas and ranges within a step.
@@ -136,12 +154,21 @@ void MembershipLease::UpdateHosts(TimePoint now) {
   }
   const std::set<HostId> released = ListReleasedHosts(membership_, hosts);
   holder_.RemoveHosts([&](HostId host) { return released.contains(host); });
-  are_hosts_stable_ &= released.empty();
+  are_hosts_stable_ &= released.empty() && holder_.DependsOnGrants() == holder_.IsRequired();
+  excluded_hosts_.reset();
+  PublishQuorum();
+}
+
+// A forced recovery learns from it whether this node stops by itself behind a partition.
+void MembershipLease::PublishQuorum() {
+  membership_.PublishLeaseQuorum(holder_.DependsOnGrants()
+                                     ? ComputeLeaseQuorum(membership_, holder_.ListHosts())
+                                     : LeaseQuorum());
 }
 
 void MembershipLease::RunStep() {
-  const TimePoint now = runtime_.Now();
-  grantor_.DropExpiredGrants(now);
+  const BootTime now = runtime_.GetBootTime();
+  grantor_.DropExpiredGrants(runtime_.Now());
   if (IsEnforced()) holder_.StartEnforcing(now);
   if (!are_hosts_stable_) {
     UpdateHosts(now);
@@ -155,7 +182,7 @@ void MembershipLease::RunStep() {
 }
 
 // A refused connection is no grant, since a firewall refuses too.
-void MembershipLease::SendRequests(TimePoint now) {
+void MembershipLease::SendRequests(BootTime now) {
   if (grantors_.empty()) {
     grantor_peers_.clear();
     for (const NodeInfo* node : ListGrantors(membership_)) {

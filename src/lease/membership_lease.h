@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -35,7 +36,7 @@ class MembershipLease {
   bool is_enabled() const { return is_enabled_; }
   bool IsRequired() const { return holder_.IsRequired(); }
   // Whether the node may answer a read or acknowledge a write now.
-  bool IsHeld() const { return holder_.IsHeld(runtime_.Now()); }
+  bool IsHeld() const { return holder_.IsHeld(runtime_.GetBootTime()); }
   // Returns the kUnavailable with which the node refuses a request while IsHeld() is false.
   Status MakeRefusal() const;
   // Returns ok if this node may move a replica or a range to `node`: it has a lease, and knew the
@@ -43,8 +44,13 @@ class MembershipLease {
   // behind their partition can get a lease from them and from other such hosts, and would keep
   // serving.
   Status CheckMoveTarget(NodeId node) const;
+  // Whether the host of `node` is this one or a counted one, and so has not joined dead nodes.
+  bool CountsNode(NodeId node) const;
   // See LeaseHolder::ListHosts.
   std::set<HostId> ListCountedHosts() const { return holder_.ListHosts(); }
+  // Returns the known hosts that were lost or drained, and that the lease has stopped counting. No
+  // other majority of hosts may need them either.
+  const std::set<HostId>& GetExcludedHosts() const;
   // Returns the time until no node that this one knows to be dead can rely on a grant of this one.
   Duration GetDeadLeaseTime() const;
 
@@ -57,15 +63,16 @@ class MembershipLease {
   void HandleRenewal(const Incoming& incoming);
   const absl::flat_hash_set<HostId>& GetAdmittedHosts() const;
   bool KnowsUnadmittedHost() const;
-  void StartRound(TimePoint now, const std::set<HostId>& hosts);
-  void UpdateHosts(TimePoint now);
+  void StartRound(BootTime now, const std::set<HostId>& hosts);
+  void UpdateHosts(BootTime now);
+  void PublishQuorum();
   void RunStep();
-  void SendRequests(TimePoint now);
+  void SendRequests(BootTime now);
   void ReportState();
 
   Runtime& runtime_;
   Transport& transport_;
-  const Membership& membership_;
+  Membership& membership_;
   const bool is_enabled_;
   prometheus::Gauge& expired_gauge_;
   StateFile file_;
@@ -79,6 +86,8 @@ class MembershipLease {
   // The last two rounds had the same hosts, and the view has not changed since. A step then takes
   // no time that grows with the cluster.
   bool are_hosts_stable_ = false;
+  // The result of ListExcludedHosts, until the next step that follows a change.
+  mutable std::optional<std::set<HostId>> excluded_hosts_;
   // The result of ListGrantors, or empty if the view has changed since.
   std::vector<HostId> grantors_;
   absl::flat_hash_map<HostId, Peer> grantor_peers_;

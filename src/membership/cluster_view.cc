@@ -43,6 +43,7 @@ constexpr double kLeaderChangeDecayPerSecond = 0.9;
 constexpr double kElectionStormLeaderChanges = 200;
 // During a storm, this many groups are published per call of SetGroup on every group.
 constexpr std::size_t kStormPublicationCount = 20;
+constexpr std::uint64_t kRecentChangeCount = 2048;
 
 std::string MakeKey(EntryKind kind, const std::string& name) { return ToInteger(kind) + name; }
 
@@ -85,6 +86,12 @@ bool UpdatePredecessors(const wire::NodeDescription& description, NodeInfo& node
   std::vector<NodeId> predecessors;
   for (const auto& entry : description.predecessors()) predecessors.push_back(NodeId{entry.node()});
   return std::exchange(node.predecessors, predecessors) != predecessors;
+}
+
+LeaseQuorum DecodeLeaseQuorum(const wire::NodeDescription& description) {
+  LeaseQuorum quorum{.grant_count = description.lease_grant_count()};
+  for (const std::uint64_t host : description.lease_hosts()) quorum.hosts.push_back(HostId{host});
+  return quorum;
 }
 
 // Allows for a suspicion to reach the suspect, and for its refutation to return.
@@ -131,7 +138,8 @@ std::vector<NodeInfo> ClusterView::ListForgottenNodes() const {
         description.ParseFromString(value.bytes)) {
       forgotten.push_back({.peer = {ParseId<NodeId>(entry.first), description.address()},
                            .host = HostId{description.host()},
-                           .up = false});
+                           .up = false,
+                           .lease_quorum = DecodeLeaseQuorum(description)});
     }
     return true;
   });
@@ -172,6 +180,16 @@ void ClusterView::AddNodeEntriesAt(std::string_view address, wire::GossipMessage
     if (EntryKind{entry.first[0]} == EntryKind::kNode &&
         description.ParseFromString(entry.second.value.bytes) &&
         GetHostAddress(description.address()) == GetHostAddress(address)) {
+      ToWire(entry, *message.add_entries());
+    }
+    return true;
+  });
+}
+
+void ClusterView::AddRecentRetirements(wire::GossipMessage& message) const {
+  const std::uint64_t last = table_.last_sequence();
+  table_.VisitChanges(last - std::min(last, kRecentChangeCount), [&](const auto& entry) {
+    if (IsRetirement(EntryKind{entry.first[0]}, entry.second.value.version)) {
       ToWire(entry, *message.add_entries());
     }
     return true;
@@ -245,6 +263,12 @@ void ClusterView::SetRemovalRecord(const std::string& bytes) {
   if (bytes == GetRemovalRecord().bytes) return;
   const std::string key = MakeKey(EntryKind::kRemovalRecord, std::string());
   MergeEntry(key, {GetVersion(key) + 1, bytes});
+}
+
+void ClusterView::SetLeaseQuorum(const LeaseQuorum& quorum) {
+  self_.lease_quorum = quorum;
+  PublishOwnDescription();
+  on_change_(MembershipChange::kLeaseQuorums);
 }
 
 void ClusterView::SetGroup(const GroupRoute& route) {
@@ -419,6 +443,10 @@ void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
   info.supported_version = ClusterVersion{description.supported_cluster_version()};
   info.zone = description.zone();
   info.http_address = description.http_address();
+  if (LeaseQuorum quorum = DecodeLeaseQuorum(description); quorum != info.lease_quorum) {
+    info.lease_quorum = std::move(quorum);
+    on_change_(MembershipChange::kLeaseQuorums);
+  }
   if (info.peer.address == self_.peer.address) {
     // An earlier node at this address is certainly not there any more.
     suspects_[node] = runtime_.Now();
@@ -529,6 +557,10 @@ bool ClusterView::HasRunSince(NodeId node, std::uint64_t version) const {
 }
 
 void ClusterView::AnnounceSelf() {
+  if (PublishOwnDescription()) runtime_.HitProbe("membership.refuted");
+}
+
+bool ClusterView::PublishOwnDescription() {
   std::erase_if(predecessor_versions_, [this](const auto& entry) {
     return GetNodeMode(entry.first) >= NodeMode::kRemoved || HasRunSince(entry.first, entry.second);
   });
@@ -545,14 +577,16 @@ void ClusterView::AnnounceSelf() {
   description.set_supported_cluster_version(ToInteger(self_.supported_version));
   description.set_zone(self_.zone);
   description.set_http_address(self_.http_address);
+  description.set_lease_grant_count(self_.lease_quorum.grant_count);
+  for (const HostId host : self_.lease_quorum.hosts) description.add_lease_hosts(ToInteger(host));
   const std::string key = MakeKey(EntryKind::kNode, self_.peer.id);
   GossipValue value{ReplaceLiveness(GetVersion(key), kAlive), description.SerializeAsString()};
-  if (const GossipValue* current = table_.Find(key)) {
-    if (*current == value) return;
-    runtime_.HitProbe("membership.refuted");
-    value.version += kLivenessCount;
-  }
+  const GossipValue* current = table_.Find(key);
+  const bool has_entry = current != nullptr;
+  if (has_entry && *current == value) return false;
+  if (has_entry) value.version += kLivenessCount;
   table_.Merge(key, value, NodeId{});
+  return has_entry;
 }
 
 std::uint64_t ClusterView::GetVersion(const std::string& key) const {

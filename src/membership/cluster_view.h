@@ -57,6 +57,8 @@ class ClusterView {
   // Adds the entries, including tombstones, of the nodes in the process at `address`.
   void AddNodeEntriesAt(std::string_view address, wire::GossipMessage& message) const;
   // The saved view omits routes, which their groups publish again.
+  // Adds the retirements among the latest changes, which gossip may not have spread yet.
+  void AddRecentRetirements(wire::GossipMessage& message) const;
   wire::SavedView Save() const;
   void Restore(const wire::SavedView& saved);
 
@@ -66,6 +68,7 @@ class ClusterView {
   void MergeSetting(const std::string& name, const SettingEntry& entry);
   void SetNodeMode(NodeId node, NodeMode mode);
   void SetRemovalRecord(const std::string& bytes);
+  void SetLeaseQuorum(const LeaseQuorum& quorum);
   void SetGroup(const GroupRoute& route);
   void RetireGroup(GroupId group, std::uint64_t generation);
   void WithdrawGroup(const GroupRoute& route);
@@ -100,7 +103,9 @@ class ClusterView {
   bool RecordPredecessor(NodeId node, std::uint64_t version,
                          const wire::NodeDescription& description);
   bool HasRunSince(NodeId node, std::uint64_t version) const;
-  // Publishes this node's description, unless the table already holds it as alive.
+  // Publishes this node's description, unless the table already holds it as alive. Returns
+  // whether it has replaced an entry.
+  bool PublishOwnDescription();
   void AnnounceSelf();
   // Turns the entry of `key`, if any, into a tombstone with the same version and value.
   void MarkDeleted(const std::string& key);

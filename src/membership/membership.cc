@@ -69,6 +69,7 @@ class GossipMembership final : public Membership {
     return view_.page_bounds();
   }
   NodeMode GetNodeMode(NodeId node) const override { return view_.GetNodeMode(node); }
+  bool IsNodeSuspected(NodeId node) const override { return view_.suspects().contains(node); }
   std::vector<NodeInfo> ListForgottenNodes() const override { return view_.ListForgottenNodes(); }
   const std::deque<NodeId>& recent_dead_nodes() const override { return view_.recent_dead_nodes(); }
   RemovalRecordEntry GetRemovalRecord() const override { return view_.GetRemovalRecord(); }
@@ -142,6 +143,12 @@ class GossipMembership final : public Membership {
     mode_replicator_.ReplicateModes(nodes, recipients, std::move(done));
   }
 
+  void PublishLeaseQuorum(const LeaseQuorum& quorum) override {
+    if (quorum == self().lease_quorum) return;
+    view_.SetLeaseQuorum(quorum);
+    gossiper_.SchedulePush();
+  }
+
   void PublishLoad(const NodeLoad& load) override { view_.load_samples().SetOwnLoad(load); }
 
   void ReportSilence(NodeId node, Duration silence) override {
@@ -189,7 +196,7 @@ class GossipMembership final : public Membership {
       if (change == MembershipChange::kClusterId || change == MembershipChange::kSettings ||
           change == MembershipChange::kClusterVersion) {
         SaveView();
-      } else if (change == MembershipChange::kNodes ||
+      } else if (change == MembershipChange::kNodes || change == MembershipChange::kLeaseQuorums ||
                  (change == MembershipChange::kPageBounds && ArePageBoundsOutdated())) {
         ScheduleSave();
       }

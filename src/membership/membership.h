@@ -59,6 +59,15 @@ struct NodeLoad {
   bool operator==(const NodeLoad&) const = default;
 };
 
+// What a node needs to renew its membership lease, as it has last published it.
+struct LeaseQuorum {
+  // Zero if it serves without a grant that another host has recorded, or runs version 0.7.0.
+  std::uint32_t grant_count = 0;
+  // The other hosts whose grants count. Empty if `grant_count` is zero, or if they are too many.
+  std::vector<HostId> hosts;
+  bool operator==(const LeaseQuorum&) const = default;
+};
+
 struct NodeInfo {
   Peer peer;
   HostId host{};
@@ -71,6 +80,7 @@ struct NodeInfo {
   // that have not run since. Not set for a forgotten node.
   std::vector<NodeId> predecessors;
   ClusterVersion supported_version = kLatestClusterVersion;  // By the program that it last ran.
+  LeaseQuorum lease_quorum;
 };
 
 // Returns whether `node` is down and another node of `nodes` is up at its address, or another
@@ -90,6 +100,7 @@ enum class MembershipChange : std::uint8_t {
   kSettings,
   kPageBounds,
   kClusterVersion,  // The version gate has risen.
+  kLeaseQuorums,
 };
 
 struct MembershipOptions {
@@ -119,6 +130,9 @@ class Membership {
   // Also answers for a node that is missing from nodes(). An event loop that is neither removed nor
   // dead has the mode of its host's first loop, and is removed if that one is dead.
   virtual NodeMode GetNodeMode(NodeId node) const = 0;
+  // Whether `node` is down or has yet to refute a suspicion. Unlike NodeInfo::up, this is saved, so
+  // it also holds in the first seconds after a start.
+  virtual bool IsNodeSuspected(NodeId node) const = 0;
   // The removed and superseded nodes that were dropped from nodes().
   virtual std::vector<NodeInfo> ListForgottenNodes() const = 0;
   // The last few nodes of whose declaration as dead this node has learned.
@@ -167,13 +181,15 @@ class Membership {
   virtual void SaveNodeModes(const std::set<NodeId>& nodes, NodeMode mode,
                              Callback<Status> done) = 0;
   virtual void PublishRemovalRecord(const std::string& bytes) = 0;
-  // Has `recipients` save the modes of `nodes`, and passes the hosts that did so to `done`. By then
-  // this node knows of any later change of these modes that they knew. `done` may run inline.
+  // Has `recipients` save the modes of `nodes` and the recent retirements of groups, and passes the
+  // hosts that did so to `done`. By then this node knows of any later change of these modes that
+  // they knew. `done` may run inline.
   virtual void ReplicateNodeModes(const std::set<NodeId>& nodes, const std::set<NodeId>& recipients,
                                   Callback<const std::set<HostId>&> done) = 0;
   // Reports how long a group's heartbeats to `node` have been unanswered. A silent node is probed,
   // and suspected unless it replies, since its gossip neighbors may have failed together with it.
   virtual void ReportSilence(NodeId node, Duration silence) = 0;
+  virtual void PublishLeaseQuorum(const LeaseQuorum& quorum) = 0;
   virtual void PublishLoad(const NodeLoad& load) = 0;
   // Sends the published load straight to `peer`, which needs it fresher than sampling provides.
   virtual void SendLoad(const Peer& peer) = 0;

@@ -34,6 +34,7 @@ void ModeReplicator::ReplicateModes(const std::set<NodeId>& nodes,
   const auto replication = std::make_shared<Replication>(Replication{std::move(done)});
   wire::GossipMessage request;
   for (const NodeId node : nodes) view_.AddModeEntry(node, request);
+  view_.AddRecentRetirements(request);
   for (const auto& [id, node] : view_.nodes()) {
     if (!recipients.contains(id)) continue;
     ++replication->open_count;

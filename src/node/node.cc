@@ -101,13 +101,13 @@ class AssembledNode : public Node {
                                   directory, options_.max_bucket_bytes);
     RP_RETURN_IF_ERROR(AssignResult(
         GroupHost::Open(runtime_, *transport_, metrics_, MakeGroupHostOptions(self)), groups_));
-    rollback_detector_ = std::make_unique<RollbackDetector>(runtime_, *transport_, metrics_,
-                                                            *membership_, *groups_, directory);
     lease_ = std::make_unique<MembershipLease>(
         runtime_, *transport_, metrics_, *membership_,
         MembershipLeaseOptions{.directory = directory,
                                .is_enabled = options_.uses_membership_lease,
                                .is_new_node = data_directory_.is_new()});
+    rollback_detector_ = std::make_unique<RollbackDetector>(
+        runtime_, *transport_, metrics_, *membership_, *lease_, *groups_, directory);
     ticket_keys_ = std::make_unique<TicketKeyExchange>(runtime_, *transport_, *membership_);
     services_ = std::make_unique<NodeServices>(
         NodeContext{runtime_, metrics_, *transport_, *membership_, *lease_, *groups_,
@@ -230,8 +230,8 @@ class AssembledNode : public Node {
   std::unique_ptr<StorageEngine> storage_;
   std::unique_ptr<BucketHost> buckets_;
   std::unique_ptr<GroupHost> groups_;
-  std::unique_ptr<RollbackDetector> rollback_detector_;
   std::unique_ptr<MembershipLease> lease_;
+  std::unique_ptr<RollbackDetector> rollback_detector_;
   std::unique_ptr<TicketKeyExchange> ticket_keys_;
   std::unique_ptr<NodeServices> services_;
 };

@@ -34,18 +34,20 @@ Status CheckNodeListIsCurrent(const Invocation& invocation, const ClusterReport&
 }
 
 Status MakeDataLossRefusal(const Status& completeness, const std::vector<UnavailableRange>& ranges,
-                           const std::vector<NodeInfo>& departed_nodes) {
+                           const RemovalPlan& plan) {
   constexpr std::size_t kMaxListedRanges = 20;
   std::string message = fmt::format(
       "some groups may have fewer than two verified replicas left that are not damaged, so "
       "acknowledged writes may be lost. {}Restart the missing nodes, or repeat with "
       "--accept-data-loss. {} Affected ranges: {}",
       completeness.ok() ? "" : fmt::format("Also, {}. ", completeness.message()),
-      kForcedRecoveryPrecondition, ranges.size());
+      plan.unleased_hosts.empty() ? std::string(kForcedRecoveryPrecondition)
+                                  : DescribeUnleasedHosts(plan),
+      ranges.size());
   for (std::size_t index = 0; index < std::min(ranges.size(), kMaxListedRanges); ++index) {
     message += "\n  " + ranges[index].region.ToString();
   }
-  return {StatusCode::kInvalidArgument, message + PreviewDepartedNodes(departed_nodes)};
+  return {StatusCode::kInvalidArgument, message + PreviewDepartedNodes(plan.departed_nodes)};
 }
 
 // Identifies the groups whose ranges are listed. The ranges themselves would not do: a slow listing
@@ -117,7 +119,8 @@ nlohmann::json ListNodeAddresses(const ClusterReport& cluster, const NodeSet& no
 void DeclareNodesDead(const InvocationPointer& invocation, const ClusterReport& cluster,
                       const NodeSet& nodes, const DeadRemovalOptions& options) {
   const Result<RemovalPlan> plan = PlanRemoval(
-      cluster, {nodes, options.accepts_data_loss, CheckNodeListIsCurrent(*invocation, cluster)});
+      cluster, {nodes, options.accepts_data_loss, CheckNodeListIsCurrent(*invocation, cluster),
+                options.are_powered_off, options.remaining_host_count});
   if (!plan) return invocation->reply(MakeError(plan.error()));
   const nlohmann::json addresses = ListNodeAddresses(cluster, nodes);
   if (options.lists_only && !options.accepts_data_loss)
@@ -127,7 +130,7 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterReport& 
     if (!plan->risks_data_loss) affected.ranges.clear();
     if (plan->risks_data_loss && !options.accepts_data_loss) {
       return invocation->reply(
-          MakeError(MakeDataLossRefusal(completeness, affected.ranges, plan->departed_nodes)));
+          MakeError(MakeDataLossRefusal(completeness, affected.ranges, *plan)));
     }
     nlohmann::json result = {{"affected_ranges", affected.ranges},
                              {"affected_ranges_complete", affected.complete}};

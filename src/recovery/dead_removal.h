@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <string>
+
 #include "cluster_report/cluster_report.h"
 #include "node_context/invocation.h"
 
@@ -14,6 +17,9 @@ struct DeadRemovalOptions {
   bool lists_only = false;
   // Unless empty, the command also only lists if this id was issued for other groups at risk.
   std::string expected_list_id;
+  // See RemovalRequest.
+  bool are_powered_off = false;
+  std::optional<std::size_t> remaining_host_count;
 };
 
 // Runs `node remove --dead` for `nodes`, and replies to `invocation`. `cluster` comes from

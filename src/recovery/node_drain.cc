@@ -5,7 +5,9 @@
 #include <set>
 #include <utility>
 
+#include "recovery/plan/copy_check.h"
 #include "recovery/plan/drain_plan.h"
+#include "runtime/address.h"
 
 namespace rpstore::admin {
 namespace {
@@ -35,7 +37,7 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
       case DrainAction::kWait:
         return ReplyWithProgress(*plan);
       case DrainAction::kFinish:
-        return Finish(final_mode);
+        return final_mode == NodeMode::kRemoved ? Remove() : Finish(final_mode);
     }
   }
 
@@ -44,6 +46,21 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
   }
 
  private:
+  void Remove() {
+    if (const Status status = CheckCopiesRemain(*cluster_, nodes_); !status.ok())
+      return Fail(status);
+    std::set<std::string> unchecked_hosts;
+    for (const NodeId node : nodes_) {
+      if (cluster_->reports.contains(node)) continue;
+      unchecked_hosts.emplace(GetHostAddress(cluster_->nodes.at(node).peer.address));
+    }
+    PublishMode(nodes_, NodeMode::kRemoved, [this, unchecked_hosts] {
+      nlohmann::json result = {{"done", true}, {"groups", 0}};
+      if (!unchecked_hosts.empty()) result["unchecked_nodes"] = unchecked_hosts;
+      invocation_->reply(FormatJson(result));
+    });
+  }
+
   void ConfirmDrain(const DrainPlan& plan) {
     const Status status = CheckStartedDrain(*cluster_, nodes_, membership_.nodes(), saving_hosts_);
     if (status.ok()) return ReplyWithProgress(plan);

@@ -11,10 +11,8 @@ namespace rpstore::admin {
 
 inline constexpr std::string_view kForcedRecoveryPrecondition =
     "The removed nodes must be stopped, not merely unreachable: two that keep running go on "
-    "serving their own clients until their membership leases expire. If they are a majority of the "
-    "nodes that they knew, are 15 or more, ran with --no-membership-lease, or had not completed "
-    "`rpstore upgrade finalize` after an upgrade from 0.6.0, no lease stops them: also power their "
-    "machines off or empty their data directories.";
+    "serving their own clients until their membership leases expire. Never start them with "
+    "--no-membership-lease.";
 
 // Returns the last line of a refusal, which names `nodes`, or an empty string if there are none.
 std::string PreviewDepartedNodes(const std::vector<NodeInfo>& nodes);

@@ -1,1 +1,1 @@
-rpstore_add_module(rollback rpstore_membership rpstore_group)
+rpstore_add_module(rollback rpstore_lease rpstore_group)

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "lease/membership_lease.h"
 #include "rollback/rollback.pb.h"
 
 namespace rpstore {
@@ -35,11 +36,12 @@ WalPosition FromWire(const wire::WalPosition& message) {
 }  // namespace
 
 RollbackDetector::RollbackDetector(Runtime& runtime, Transport& transport, Metrics& metrics,
-                                   const Membership& membership, GroupHost& groups,
-                                   const std::string& directory)
+                                   const Membership& membership, const MembershipLease& lease,
+                                   GroupHost& groups, const std::string& directory)
     : runtime_(runtime),
       transport_(transport),
       membership_(membership),
+      lease_(lease),
       groups_(groups),
       file_(runtime, metrics, directory + "/wal_positions", kFileFormatVersion),
       history_(LoadPositions()),
@@ -93,7 +95,7 @@ std::vector<const NodeInfo*> RollbackDetector::SelectObservers() const {
     const NodeInfo& node = next->second;
     const auto shares_host = [&node](const NodeInfo* other) { return other->host == node.host; };
     if (node.mode < NodeMode::kRemoved && !shares_host(&self) &&
-        absl::c_none_of(selected, shares_host)) {
+        !lease_.GetExcludedHosts().contains(node.host) && absl::c_none_of(selected, shares_host)) {
       selected.push_back(&node);
     }
   }

@@ -12,6 +12,8 @@
 
 namespace rpstore {
 
+class MembershipLease;
+
 // Detects after a reboot that this node's disk is an old copy, so that `node confirm-disks` does
 // not authorize its replicas. Each node reports its synced WAL position to a few *observers*, which
 // save it. After a start it first compares each observer's value with its own disk, and only then
@@ -22,7 +24,8 @@ class RollbackDetector {
  public:
   // Reads the saved positions in `directory`, blocking. Call it before `groups` has run.
   RollbackDetector(Runtime& runtime, Transport& transport, Metrics& metrics,
-                   const Membership& membership, GroupHost& groups, const std::string& directory);
+                   const Membership& membership, const MembershipLease& lease, GroupHost& groups,
+                   const std::string& directory);
   ~RollbackDetector();
 
   // Returns the observers whose value may yet reveal a rollback that no replica has recorded.
@@ -38,8 +41,8 @@ class RollbackDetector {
 
   RunHistory LoadPositions();
   void SavePositions();
-  // The node's successors in id order, one per host. They do not depend on who is up: a temporary
-  // observer would keep a value that no later start of this node replaces.
+  // The node's successors in id order, one per host, without those that the lease excludes. They do
+  // not depend on who is up: a temporary observer would keep a value that no later start replaces.
   std::vector<const NodeInfo*> SelectObservers() const;
   void HandleRequest(const Incoming& incoming);
   void RunRound();
@@ -49,6 +52,7 @@ class RollbackDetector {
   Runtime& runtime_;
   Transport& transport_;
   const Membership& membership_;
+  const MembershipLease& lease_;
   GroupHost& groups_;
   StateFile file_;
   std::map<NodeId, WalPosition> observations_;  // Of the nodes that this one observes.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "lease/membership_lease.h"
 #include "runtime/address.h"
 #include "settings/setting_exchange.pb.h"
 
@@ -55,6 +56,7 @@ class ExchangeRound : public std::enable_shared_from_this<ExchangeRound> {
       if (has_left) continue;
       Host& host = hosts_[node.host];
       host.address = GetHostAddress(node.peer.address);
+      host.is_counted = !context_.lease.GetExcludedHosts().contains(node.host);
       ++host.unconfirmed_loop_count;
       ++pending_call_count_;
       context_.transport.Call(node.peer, MessageType::kExchangeSettings, request, {}, kCallTimeout,
@@ -62,12 +64,14 @@ class ExchangeRound : public std::enable_shared_from_this<ExchangeRound> {
                                 self->RecordReply(host, reply);
                               });
     }
+    for (const auto& [id, host] : hosts_) counted_host_count_ += host.is_counted ? 1 : 0;
     FinishIfDecided();
   }
 
  private:
   struct Host {
     std::string address;
+    bool is_counted = true;  // Otherwise it gets the request, but is no part of the majority.
     std::size_t unconfirmed_loop_count = 0;
   };
 
@@ -80,7 +84,7 @@ class ExchangeRound : public std::enable_shared_from_this<ExchangeRound> {
           std::max(logged_retention_version_, reply.logged_retention_version());
       const bool is_confirmed =
           !reply.is_disk_full() || requirement_ == SaveRequirement::kUnlessDiskFull;
-      if (is_confirmed && --host.unconfirmed_loop_count == 0) {
+      if (is_confirmed && --host.unconfirmed_loop_count == 0 && host.is_counted) {
         confirmed_times_.emplace_back(std::chrono::milliseconds(reply.wall_time_ms()));
       }
     }
@@ -89,7 +93,7 @@ class ExchangeRound : public std::enable_shared_from_this<ExchangeRound> {
 
   void FinishIfDecided() {
     const std::size_t count = confirmed_times_.size();
-    const bool has_majority = 2 * count > hosts_.size();
+    const bool has_majority = 2 * count > counted_host_count_;
     const bool awaits_all_hosts = requirement_ == SaveRequirement::kAlwaysAwaitingAllHosts;
     if (pending_call_count_ > 0 && (!has_majority || awaits_all_hosts)) return;
     if (pending_call_count_ > 0 && awaits_clocks_ && count < kPreferredClockCount) {
@@ -120,13 +124,14 @@ class ExchangeRound : public std::enable_shared_from_this<ExchangeRound> {
     return MakeStatus(StatusCode::kUnavailable,
                       "a setting needs a majority of the {} nodes, but these did not answer or "
                       "cannot write to their disks: {}",
-                      hosts_.size(), fmt::join(ListUnconfirmedAddresses(), ", "));
+                      counted_host_count_, fmt::join(ListUnconfirmedAddresses(), ", "));
   }
 
   const NodeContext& context_;
   const SaveRequirement requirement_;
   Callback<Result<ExchangeResult>> done_;
   std::map<HostId, Host> hosts_;
+  std::size_t counted_host_count_ = 0;
   std::size_t pending_call_count_ = 0;
   std::vector<WallTime> confirmed_times_;  // One for each confirmed host.
   std::uint64_t logged_retention_version_ = 0;

@@ -166,7 +166,7 @@ def lose_backed_up_records(start_cluster, target):
         node.kill()
     cluster.seeds = ",".join(node.address for node in cluster.nodes if node not in lost_nodes)
     cluster.run_command("node", "remove", "--dead", *(node.address for node in lost_nodes),
-                        "--accept-data-loss")
+                        "--accept-data-loss", *cluster.make_power_off_options(lost_nodes))
     # It is refused while the recovered groups confirm their ranges.
     wait_until(lambda: not cluster.run_command("repair", "--accept-data-loss",
                                                check=False).returncode, "the repair has succeeded")

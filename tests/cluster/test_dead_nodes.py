@@ -22,7 +22,17 @@ def test_nodes_that_only_the_command_line_reaches_are_not_declared_dead(
     assert refusal.returncode == 2 and "stop it first" in refusal.stderr
     for node in cluster.nodes[1:]:
         node.kill()
-    cluster.run_command(*removal)
+
+    def is_refused_without_power_off() -> bool:
+        result = cluster.run_command(*removal, check=False)
+        assert result.returncode in (2, 3), result
+        return "No membership lease stops" in result.stderr
+
+    wait_until(is_refused_without_power_off, "the majority must be powered off")
+    assert "--remaining-nodes" in cluster.run_command(*removal, "--powered-off", check=False).stderr
+    refusal = cluster.run_command(*removal, "--powered-off", "--remaining-nodes", 2, check=False)
+    assert refusal.returncode == 2 and "the cluster knows 1 " in refusal.stderr
+    cluster.run_command(*removal, "--powered-off", "--remaining-nodes", 1)
 
 
 @pytest.mark.skipif(not NamespaceNetwork.is_permitted(), reason="requires user namespaces")

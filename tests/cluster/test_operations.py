@@ -43,7 +43,8 @@ def test_lost_quorum_is_recovered_only_on_request(cluster: Cluster) -> None:
 
     refusal = cluster.run_command("node", "remove", "--dead", *addresses, check=False)
     assert refusal.returncode == 2 and "--accept-data-loss" in refusal.stderr
-    removal = cluster.run_command("node", "remove", "--dead", "--accept-data-loss", *addresses)
+    removal = cluster.run_command("node", "remove", "--dead", "--accept-data-loss", *addresses,
+                                  *cluster.make_power_off_options())
     # The ranges are printed before the recovery begins, in case the command is interrupted.
     assert '["", end)' in removal.stdout.partition("declared dead;")[0]
     cluster.wait_until_healthy()
@@ -58,7 +59,8 @@ def test_nodes_removed_as_dead_exit_on_restart(start_cluster: Callable[..., Clus
     for node in removed_nodes:
         node.kill()
     cluster.run_command("node", "remove", "--dead", "--accept-data-loss",
-                        *(node.address for node in removed_nodes))
+                        *(node.address for node in removed_nodes),
+                        *cluster.make_power_off_options(removed_nodes))
     cluster.wait_until_healthy()
     cluster.run_command("put", "key", "new")
 
@@ -100,7 +102,8 @@ def test_repair_prints_a_change_before_making_it(start_cluster: Callable[..., Cl
     for node in lost_nodes:
         node.kill()
     cluster.run_command("node", "remove", "--dead", "--accept-data-loss",
-                        *(node.address for node in lost_nodes))
+                        *(node.address for node in lost_nodes),
+                        *cluster.make_power_off_options(lost_nodes))
     diagnostics: list[str] = []
 
     def run_repair() -> bool:

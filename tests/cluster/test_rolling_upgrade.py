@@ -341,8 +341,8 @@ def test_operator_commands_and_a_forced_recovery_keep_the_way_back(start_old_clu
     lost_nodes = [node for node in old.find_replicas("a") if node is not coordinator][-2:]
     for node in lost_nodes:
         node.kill()
-    for command in (["node", "remove", "--dead", *(node.address for node in lost_nodes)],
-                    ["repair"]):
+    for command in (["node", "remove", "--dead", *(node.address for node in lost_nodes),
+                     *new.make_power_off_options(lost_nodes)], ["repair"]):
         new.run_command(*command, "--accept-data-loss", "--seeds", coordinator.address)
         new.wait_until_healthy()
     for index, view in enumerate(views):

@@ -52,15 +52,16 @@ def restart_each_with_binary(cluster, binary_path):
         restart_with_binary(cluster, [node], binary_path)
 
 
-def remove_dead_nodes(cluster, nodes, seed):
+def remove_dead_nodes(cluster, nodes, seed, remaining_count):
     wait_until(lambda: cluster.run_command(
         "node", "remove", "--dead", "--accept-data-loss", *(node.address for node in nodes),
-        "--seeds", seed.address, check=False).returncode == 0, "the nodes are declared dead", 120)
+        "--powered-off", "--remaining-nodes", remaining_count, "--seeds", seed.address,
+        check=False).returncode == 0, "the nodes are declared dead", 120)
 
 
 def recover_from_survivor(cluster, lost_nodes, survivor):
     survivor.start()
-    remove_dead_nodes(cluster, lost_nodes, survivor)
+    remove_dead_nodes(cluster, lost_nodes, survivor, remaining_count=1)
     new_nodes = [cluster.add_node(), cluster.add_node()]
     cluster.seeds = ",".join(node.address for node in [survivor, *new_nodes])
     cluster.wait_until_healthy()
@@ -132,7 +133,8 @@ def test_runbook_merges_the_writes_of_a_node_that_the_recovery_did_not_know(star
     assert scan_records(cluster) == []
     successor.start()
     wait_until(lambda: cluster.get_status()["nodes_up"] == 4, "the successor has returned")
-    remove_dead_nodes(cluster, lost_nodes, survivor)  # For the groups that only it knows.
+    # For the groups that only the successor knows.
+    remove_dead_nodes(cluster, lost_nodes, survivor, remaining_count=4)
     cluster.wait_until_healthy()
     assert scan_records(cluster) == []
 

@@ -295,7 +295,7 @@ TEST_F(AdminTest, RecoveryFromOneReplicaNeedsAcceptDataLoss) {
   EXPECT_THAT(GetRefusal("node-remove", arguments), HasSubstr("--accept-data-loss"));
   EXPECT_FALSE(client_->Get(kKey));
 
-  arguments["accept_data_loss"] = true;
+  arguments.update({{"accept_data_loss", true}, {"powered_off", true}});
   EXPECT_TRUE(ListsKey(RunCommand("node-remove", arguments)["affected_ranges"], kKey));
   EXPECT_EQ(cluster_->WaitUntilFullyReplicated().ToString(), "ok");
   ExpectAllRecords();

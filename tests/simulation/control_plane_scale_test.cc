@@ -75,7 +75,8 @@ class StallingClusterTest : public testing::TestWithParam<std::uint64_t> {
 
   void ForceRecovery(const std::vector<std::string>& addresses) {
     const Result<json> result = RunCommand(
-        "node-remove", {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}});
+        "node-remove",
+        {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}, {"powered_off", true}});
     ASSERT_TRUE(result) << result.error().ToString();
     ASSERT_FALSE(result->contains("recovery_waits_for")) << result->at("recovery_waits_for");
     world_.RunFor(10s);

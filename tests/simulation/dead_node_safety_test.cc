@@ -66,7 +66,8 @@ bool DoDeadNodesServeAgain(std::size_t node_count, std::size_t dead_count) {
   }
   cluster.world().RunFor(10s);
   EXPECT_TRUE(client.Administer(
-      "node-remove", {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}}));
+      "node-remove",
+      {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}, {"powered_off", true}}));
   for (const std::size_t node : dead_nodes) {
     for (std::size_t other = 0; other < node_count; ++other) {
       if (absl::c_linear_search(dead_nodes, other)) continue;

@@ -38,7 +38,8 @@ class DeadNodeTest : public testing::TestWithParam<std::size_t> {
 
   Result<nlohmann::json> RemoveDead(const std::vector<std::size_t>& nodes, bool accept_data_loss,
                                     SimClient& client) {
-    nlohmann::json arguments = {{"dead", true}, {"accept_data_loss", accept_data_loss}};
+    nlohmann::json arguments = {
+        {"dead", true}, {"accept_data_loss", accept_data_loss}, {"powered_off", true}};
     for (const std::size_t node : nodes) arguments["nodes"] += cluster_.machine(node).address();
     return client.Administer("node-remove", arguments);
   }

@@ -140,8 +140,10 @@ class UnknownMembersTest : public testing::Test {
 
     ASSERT_TRUE(cluster_.StartNode(2).ok());
     world_.RunFor(30s);
-    ASSERT_TRUE(AddSurvivorClient().Administer(
-        "node-remove", {{"nodes", first_nodes}, {"dead", true}, {"accept_data_loss", true}}));
+    ASSERT_TRUE(AddSurvivorClient().Administer("node-remove", {{"nodes", first_nodes},
+                                                               {"dead", true},
+                                                               {"accept_data_loss", true},
+                                                               {"powered_off", true}}));
     for (int count = 0; count < 2; ++count) cluster_.AddNode();
     world_.RunFor(90s);
   }
@@ -281,9 +283,10 @@ TEST_F(RetirementBeforeUpgradeTest, RecoveredGroupOutlastsATombstoneOfAnEarlierR
   ASSERT_TRUE(value == "newest" || (!value && value.error().code() == StatusCode::kUnavailable));
   EXPECT_KNOWN_BUG("missed-retirement-stops-recovered-group", value.has_value());
 
-  ASSERT_TRUE(client.Administer(
-      "node-remove",
-      {{"nodes", {"node4:7000", "node5:7000"}}, {"dead", true}, {"accept_data_loss", true}}));
+  ASSERT_TRUE(client.Administer("node-remove", {{"nodes", {"node4:7000", "node5:7000"}},
+                                                {"dead", true},
+                                                {"accept_data_loss", true},
+                                                {"powered_off", true}}));
   world_.RunFor(90s);
   ASSERT_EQ(client.Administer("repair", {{"accept_data_loss", true}}).value()["ok"], true);
   const SalvagedDisk salvaged(cluster_.machine(2).disk());

@@ -84,7 +84,8 @@ class ForcedRecoveryTest : public testing::Test {
     addresses.reserve(lost_nodes_.size());
     for (const Peer& node : lost_nodes_) addresses.push_back(node.address);
     const Result<nlohmann::json> removal = client_.Administer(
-        "node-remove", {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}});
+        "node-remove",
+        {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}, {"powered_off", true}});
     ASSERT_TRUE(removal) << removal.error().ToString();
     affected_ranges_ = removal->at("affected_ranges");
   }

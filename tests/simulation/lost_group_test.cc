@@ -158,7 +158,7 @@ class LostGroupTest : public ForcedRecoveryTest {
     const json refusal = Repair();
     EXPECT_EQ(refusal["changes"], json::array());
     EXPECT_NE(refusal["error"].dump().find(DescribeNode(learner)), std::string::npos) << refusal;
-    json removal = {{"dead", true}, {"accept_data_loss", true}};
+    json removal = {{"dead", true}, {"accept_data_loss", true}, {"powered_off", true}};
     for (const Peer& member : source_.members) removal["nodes"] += FormatHexId(member.id);
     ASSERT_TRUE(client_.Administer("node-remove", removal));
     world_.RunFor(30s);
@@ -284,7 +284,8 @@ TEST_F(LostGroupTest, RepairWaitsForOneSilentNodeWithTheOnlyCopy) {
   RetireUnavailableGroups();
   world_.RunFor(10s);
   ASSERT_FALSE(IsRouteKnown(source_));
-  const json removal = {{"nodes", lost_addresses}, {"dead", true}, {"accept_data_loss", true}};
+  const json removal = {
+      {"nodes", lost_addresses}, {"dead", true}, {"accept_data_loss", true}, {"powered_off", true}};
   ASSERT_TRUE(client_.Administer("node-remove", removal));
   world_.RunFor(30s);
   const json refusal = Repair();
@@ -347,6 +348,7 @@ TEST_F(LostGroupTest, InterruptedRecoveryListsAGroupThatCameAtRiskAfterThePrevie
   json removal = {{"nodes", {cluster_.machine(members[0]).address()}},
                   {"dead", true},
                   {"accept_data_loss", true},
+                  {"powered_off", true},
                   {"list_only", true}};
   SimClient& client = cluster_.AddClient({.seeds = {target_.members[0].address}, .timeout = 120s});
   const json preview = client.Administer("node-remove", removal).value();
@@ -373,8 +375,10 @@ TEST_F(LostGroupTest, InterruptedRecoveryListsAGroupThatCameAtRiskAfterThePrevie
     return membership.GetNodeMode(cluster_.node_id(members[0])) == NodeMode::kDead;
   }));
   world_.RunFor(60s);
-  ASSERT_TRUE(client.Administer(
-      "node-remove", {{"nodes", removal["nodes"]}, {"dead", true}, {"accept_data_loss", true}}));
+  ASSERT_TRUE(client.Administer("node-remove", {{"nodes", removal["nodes"]},
+                                                {"dead", true},
+                                                {"accept_data_loss", true},
+                                                {"powered_off", true}}));
   EXPECT_EQ(client_.Get("key"), "value");
 }
 
@@ -562,7 +566,7 @@ TEST_F(LostGroupTest, RepeatedRemovalDoesNotElectALearnerAfterRepair) {
   const Peer learner = target_.members[0];
   ASSERT_NO_FATAL_FAILURE(RepairWithoutLearner(learner));
   ASSERT_TRUE(client_.Put("key", "new").ok());
-  json removal = {{"dead", true}, {"accept_data_loss", true}};
+  json removal = {{"dead", true}, {"accept_data_loss", true}, {"powered_off", true}};
   for (const Peer& member : source_.members) removal["nodes"] += FormatHexId(member.id);
   ASSERT_TRUE(client_.Administer("node-remove", removal));
   const auto is_elected = [&] {
@@ -699,8 +703,9 @@ TEST_F(LostGroupTest, RecoveredSourceWaitsAcrossARestartUntilTheFormerNodesAreDe
   }
   EXPECT_EQ(client_.Administer("node-remove", {{"nodes", ids}, {"dead", true}}).error().code(),
             StatusCode::kInvalidArgument);
-  ASSERT_TRUE(client_.Administer("node-remove",
-                                 {{"nodes", ids}, {"dead", true}, {"accept_data_loss", true}}));
+  ASSERT_TRUE(client_.Administer(
+      "node-remove",
+      {{"nodes", ids}, {"dead", true}, {"accept_data_loss", true}, {"powered_off", true}}));
   WaitForProbe("recovery.range_confirmed");
   ExpectOneOwnerAfterDisksReturn();
 }

@@ -62,10 +62,29 @@ class MembershipLeaseTest : public testing::Test {
     for (const std::size_t node : nodes) network.CutLink(client_.machine(), cluster_.machine(node));
   }
 
-  void RemoveDead(const NodeIndexes& nodes) {
-    const Result<json> result = client_.Administer(
-        "node-remove",
-        {{"nodes", ListAddresses(nodes)}, {"dead", true}, {"accept_data_loss", true}});
+  Result<json> TryRemoveDead(const NodeIndexes& nodes, bool are_powered_off = false) {
+    return client_.Administer("node-remove", {{"nodes", ListAddresses(nodes)},
+                                              {"dead", true},
+                                              {"accept_data_loss", true},
+                                              {"powered_off", are_powered_off}});
+  }
+
+  void ExpectRemovalNeedsPowerOff(const NodeIndexes& nodes) {
+    const Result<json> result = TryRemoveDead(nodes);
+    EXPECT_THAT(result ? "ok" : result.error().message(), HasSubstr("--powered-off"));
+  }
+
+  void Drain(const NodeIndexes& nodes) {
+    const json arguments = {{"nodes", ListAddresses(nodes)}};
+    const TimePoint deadline = world_.Now() + 5min;
+    while (client_.Administer("node-drain", arguments).value()["done"] != true) {
+      ASSERT_LT(world_.Now(), deadline);
+      world_.RunFor(200ms);
+    }
+  }
+
+  void RemoveDead(const NodeIndexes& nodes, bool are_powered_off = false) {
+    const Result<json> result = TryRemoveDead(nodes, are_powered_off);
     ASSERT_TRUE(result) << result.error().ToString();
     ASSERT_FALSE(result->contains("recovery_waits_for")) << *result;
   }
@@ -246,7 +265,7 @@ TEST_F(MembershipLeaseTest, MinorityServesAgainOnceTheOthersAreDeclaredDead) {
   for (const std::size_t node : lost_nodes) cluster_.DestroyNode(node);
   world_.RunFor(35s);
   ExpectStaleClientIsRefused();
-  ASSERT_NO_FATAL_FAILURE(RemoveDead(lost_nodes));
+  ASSERT_NO_FATAL_FAILURE(RemoveDead(lost_nodes, /*are_powered_off=*/true));
   EXPECT_EQ(stale_client_.Get(kKey), "old");
 }
 
@@ -286,22 +305,81 @@ TEST_F(MembershipLeaseTest, SurvivorsOfGradualLossesKeepServingAndRestart) {
 
 TEST_F(MembershipLeaseTest, DrainedMajorityCanBeSwitchedOffAtOnce) {
   const NodeIndexes drained = ListOtherNodes(members_);
-  const json arguments = {{"nodes", ListAddresses(drained)}};
-  const TimePoint deadline = world_.Now() + 5min;
-  while (client_.Administer("node-drain", arguments).value()["done"] != true) {
-    ASSERT_LT(world_.Now(), deadline);
-    world_.RunFor(200ms);
-  }
+  ASSERT_NO_FATAL_FAILURE(Drain(drained));
   for (const std::size_t node : drained) cluster_.DestroyNode(node);
   world_.RunFor(60s);
   EXPECT_EQ(stale_client_.Get(kKey), "old");
   EXPECT_EQ(world_.GetProbeCount("lease.expired"), 0);
 }
 
+TEST_F(MembershipLeaseTest, SuspensionUsesUpTheLease) {
+  CutOff(pair_);
+  for (const std::size_t node : pair_) cluster_.machine(node).Suspend();
+  ASSERT_NO_FATAL_FAILURE(RemoveDead(pair_));
+  ASSERT_EQ(client_.Put(kKey, "new").ToString(), "ok");
+  for (const std::size_t node : pair_) cluster_.machine(node).ResumeFromSuspension();
+  ExpectStaleClientIsRefused();
+}
+
+TEST_F(MembershipLeaseTest, MajorityMustBePoweredOff) {
+  NodeIndexes majority = members_;
+  majority.push_back(ListOtherNodes(members_).front());
+  CutOff(majority);
+  ExpectRemovalNeedsPowerOff(majority);
+}
+
+TEST_F(MembershipLeaseTest, PairWithoutTheLeaseMustBePoweredOff) {
+  uses_lease_ = false;
+  Restart(pair_);
+  CutOff(pair_);
+  ExpectRemovalNeedsPowerOff(pair_);
+}
+
+TEST_F(MembershipLeaseTest, MajorityOfTheActiveHostsMustBePoweredOffAfterACancelledDrain) {
+  const NodeIndexes others = ListOtherNodes(members_);
+  const NodeIndexes drained = {others[0], others[1]};
+  ASSERT_NO_FATAL_FAILURE(Drain(drained));
+  world_.RunFor(10s);
+  const NodeIndexes majority = cluster_.FindReplicaNodes(kKey);
+  CutOff(majority);
+  ASSERT_TRUE(
+      client_.Administer("node-drain", {{"nodes", ListAddresses(drained)}, {"cancel", true}}));
+  ExpectRemovalNeedsPowerOff(majority);
+}
+
 class JoiningHostsTest : public MembershipLeaseTest {
  protected:
   JoiningHostsTest() : MembershipLeaseTest(4) {}
 };
+
+using DrainedHostTest = JoiningHostsTest;
+
+TEST_F(DrainedHostTest, DeadPairOfFourStops) {
+  const NodeIndexes drained = ListOtherNodes(members_);
+  ASSERT_NO_FATAL_FAILURE(Drain(drained));
+  world_.RunFor(10s);
+  EXPECT_TRUE(cluster_.node(pair_[0])->context().lease.IsRequired());
+  cluster_.machine(drained[0]).Crash();
+  world_.RunFor(15s);
+  ASSERT_TRUE(cluster_.StartNode(drained[0]).ok());
+  world_.RunFor(10s);
+  CutOff(pair_);
+  ASSERT_TRUE(
+      client_.Administer("node-drain", {{"nodes", ListAddresses(drained)}, {"cancel", true}}));
+  ASSERT_NO_FATAL_FAILURE(RemoveDead(pair_));
+  ASSERT_NO_FATAL_FAILURE(WaitForNewOwner(pair_));
+  ExpectStaleClientIsRefused();
+}
+
+TEST_F(DrainedHostTest, TwoOfThreeServeAfterTheDrainedHostHasStopped) {
+  const NodeIndexes drained = ListOtherNodes(members_);
+  ASSERT_NO_FATAL_FAILURE(Drain(drained));
+  cluster_.DestroyNode(drained[0]);
+  world_.RunFor(15s);
+  cluster_.DestroyNode(members_[2]);
+  world_.RunFor(40s);
+  EXPECT_EQ(stale_client_.Get(kKey), "old");
+}
 
 TEST_F(JoiningHostsTest, DeadPairDoesNotGrowIntoAMajority) {
   ASSERT_TRUE(client_.Administer("config-set", {{"replace-after", "40s"}}));

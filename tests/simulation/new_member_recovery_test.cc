@@ -59,7 +59,7 @@ TEST_P(NewMemberRecoveryTest, KeepsTheWritesThatReachedIt) {
   ASSERT_EQ(cluster_.node(members_[2])->context().groups.FindReplica(group_), nullptr);
 
   if (!is_replaced_member_lost) members_.pop_back();
-  nlohmann::json arguments = {{"dead", true}, {"accept_data_loss", true}};
+  nlohmann::json arguments = {{"dead", true}, {"accept_data_loss", true}, {"powered_off", true}};
   for (const std::size_t node : members_) {
     arguments["nodes"] += cluster_.machine(node).address();
     cluster_.DestroyNode(node);

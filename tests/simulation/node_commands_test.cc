@@ -279,8 +279,9 @@ TEST_F(NodeCommandsTest, ListOnlyPreviewsAForcedRecovery) {
   StartCluster(3);
   for (const std::size_t index : {1, 2}) cluster_->DestroyNode(index);
   world().RunFor(10s);
-  json removal =
-      NameNodes({1, 2}, {{"dead", true}, {"accept_data_loss", true}, {"list_only", true}});
+  json removal = NameNodes(
+      {1, 2},
+      {{"dead", true}, {"accept_data_loss", true}, {"powered_off", true}, {"list_only", true}});
   const json preview = GetClient(0).Administer("node-remove", removal).value();
   EXPECT_EQ(GetContext(0).membership.GetNodeMode(cluster_->node_id(1)), NodeMode::kActive);
   removal["list_only"] = false;

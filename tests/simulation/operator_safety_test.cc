@@ -109,7 +109,7 @@ class UnknownSuccessorTest : public testing::Test {
   SimCluster cluster_{{.settings = {{"replace-after", "5s"}}}};
   SimulatedWorld& world_ = cluster_.world();
   SimClient& client_ = cluster_.AddClient({.timeout = 30s});
-  json removal_ = {{"dead", true}, {"accept_data_loss", true}};
+  json removal_ = {{"dead", true}, {"accept_data_loss", true}, {"powered_off", true}};
 };
 
 TEST_F(UnknownSuccessorTest, RecoveryWaitsForANodeThatOnlyTheCallerReaches) {
@@ -120,8 +120,17 @@ TEST_F(UnknownSuccessorTest, RecoveryWaitsForANodeThatOnlyTheCallerReaches) {
   EXPECT_EQ(HealAndReadKey(), "new");
 }
 
-TEST_F(UnknownSuccessorTest, RecoveryWaitsForANodeThatNobodyReaches) {
-  std::ignore = RemoveLostNodes();
+TEST_F(UnknownSuccessorTest, RecoveryWaitsForANodeThatTheOperatorCounts) {
+  removal_["remaining_nodes"] = 2;
+  const Result<json> refused = RemoveLostNodes();
+  EXPECT_THAT(refused ? "ok" : refused.error().message(), HasSubstr("the cluster knows 1 "));
+  EXPECT_EQ(HealAndReadKey(), "new");
+}
+
+TEST_F(UnknownSuccessorTest, RecoveryWaitsForANodeThatTheOperatorHasForgotten) {
+  removal_["remaining_nodes"] = 1;
+  ASSERT_TRUE(RemoveLostNodes());
+  removal_["remaining_nodes"] = 2;
   world_.RunFor(30s);
   const std::string value = HealAndReadKey();
   ASSERT_NE(value, "failed");
@@ -163,7 +172,8 @@ std::vector<std::string> RecordInputsOfSurvivor(bool has_successor) {
   std::ignore = cluster.AddClient({.seeds = {cluster.machine(2).address()}, .timeout = 30s})
                     .Administer("node-remove", {{"nodes", {"node0:7000", "node1:7000"}},
                                                 {"dead", true},
-                                                {"accept_data_loss", true}});
+                                                {"accept_data_loss", true},
+                                                {"powered_off", true}});
   cluster.world().network().SetFrameFilter(nullptr);
   return inputs;
 }
@@ -223,7 +233,8 @@ class RemovalAfterRestartTest : public testing::Test {
   Result<json> RemoveDead(std::size_t node, bool accepts_data_loss = false) {
     return client_.Administer("node-remove", {{"nodes", {cluster_.machine(node).address()}},
                                               {"dead", true},
-                                              {"accept_data_loss", accepts_data_loss}});
+                                              {"accept_data_loss", accepts_data_loss},
+                                              {"powered_off", true}});
   }
 
   HostId host_{};  // Of node 4, unless zero.
@@ -297,7 +308,8 @@ TEST(ReplacedNodeTest, RepairProceedsOnceItIsDeclaredDeadAfterItsSuccessorHasLef
               HasSubstr(cluster.machine(members[0]).address()));
   for (int attempt = 0; attempt < 2; ++attempt) {
     ASSERT_TRUE(client.Administer(
-        "node-remove", {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}}));
+        "node-remove",
+        {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}, {"powered_off", true}}));
     cluster.world().RunFor(60s);
     addresses = json::array({addresses[0]});
   }

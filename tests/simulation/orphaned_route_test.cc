@@ -80,7 +80,8 @@ class OrphanedRouteTest : public testing::TestWithParam<std::uint64_t> {
     for (const NodeId wiped : cluster_.former_node_ids()) {
       names.push_back(fmt::format("{:016x}", ToInteger(wiped)));
     }
-    const json arguments = {{"nodes", names}, {"dead", true}, {"accept_data_loss", true}};
+    const json arguments = {
+        {"nodes", names}, {"dead", true}, {"accept_data_loss", true}, {"powered_off", true}};
     Result<json> removal = client_.Administer("node-remove", arguments);
     // As in the runbook: a node that has just started may not have answered, or be known, yet.
     if (removal ? removal->contains("recovery_waits_for")

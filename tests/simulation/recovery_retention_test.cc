@@ -46,8 +46,10 @@ class StaleSurvivorRetentionTest : public testing::Test {
     cluster_.world().RunFor(15s);
     const json addresses = {cluster_.machine(1).address(), cluster_.machine(2).address()};
     return client_
-        .Administer("node-remove",
-                    {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}})
+        .Administer("node-remove", {{"nodes", addresses},
+                                    {"dead", true},
+                                    {"accept_data_loss", true},
+                                    {"powered_off", true}})
         .value();
   }
 
@@ -115,7 +117,8 @@ class LostRangeRetentionTest : public ForcedRecoveryTest {
     }
     world_.RunFor(10s);
     ASSERT_TRUE(client_.Administer(
-        "node-remove", {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}}));
+        "node-remove",
+        {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}, {"powered_off", true}}));
     world_.RunFor(30s);
     ASSERT_EQ(client_.Administer("repair", {{"accept_data_loss", true}}).value()["error"], "");
     world_.RunFor(3s);

@@ -8,7 +8,6 @@
 #include "protocol/json_bytes.h"
 #include "simulation/forced_recovery_fixture.h"
 #include "simulation/survivor_fixture.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -19,8 +18,10 @@ using testing::HasSubstr;
 
 Result<json> RemoveDeadNodes(SimClient& client, const std::vector<std::string>& names,
                              bool accepts_data_loss) {
-  return client.Administer(
-      "node-remove", {{"nodes", names}, {"dead", true}, {"accept_data_loss", accepts_data_loss}});
+  return client.Administer("node-remove", {{"nodes", names},
+                                           {"dead", true},
+                                           {"accept_data_loss", accepts_data_loss},
+                                           {"powered_off", true}});
 }
 
 // Returns whether the drain or the removal has finished within a minute.
@@ -93,10 +94,8 @@ TEST(RecoveryRunbookTest, RemovedNodesBlockNoRangeAfterARebootOfASurvivor) {
   cluster.machine(cluster.FindReplicaNodes("key").front()).CutPower();
   ASSERT_TRUE(cluster.HealAll().ok());
   cluster.world().RunFor(30s);
-  EXPECT_KNOWN_BUG("removed-nodes-block-reboot", client.Get("key").has_value());
-  ASSERT_TRUE(RemoveDeadNodes(client, {cluster.machine(2).address()}, true));
-  cluster.world().RunFor(30s);
   EXPECT_EQ(client.Get("key").value_or("failed"), "new");
+  EXPECT_EQ(cluster.world().GetProbeCount("recovery.buckets_withheld"), 0);
 }
 
 // A stale replica of `source_` has missed the handoff to `target_`, whose last copy is on a node

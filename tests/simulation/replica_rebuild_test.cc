@@ -167,7 +167,7 @@ TEST(ReplicaRebuildTest, SurplusGroupsOfASoleSurvivorAreRebuiltOnOneEventLoop) {
   SimClient& client = cluster.AddClient({.seeds = {cluster.machine(0).address()}, .timeout = 3min});
   ASSERT_TRUE(client.Put("key", "value").ok());
   cluster.world().RunFor(1s);
-  nlohmann::json removal = {{"dead", true}, {"accept_data_loss", true}};
+  nlohmann::json removal = {{"dead", true}, {"accept_data_loss", true}, {"powered_off", true}};
   for (std::size_t index = 8; index < 24; ++index) {
     cluster.DestroyNode(index);
     removal["nodes"] += cluster.machine(index).address();

@@ -87,7 +87,8 @@ TEST_P(ReplicaSpaceTest, SoleSurvivorRebuildsIntoTheReserve) {
   ASSERT_TRUE(client_.Administer(
       "node-remove", {{"nodes", {cluster_.machine(1).address(), cluster_.machine(2).address()}},
                       {"dead", true},
-                      {"accept_data_loss", true}}));
+                      {"accept_data_loss", true},
+                      {"powered_off", true}}));
   cluster_.world().RunFor(60s);
   const BucketGroup* leader = cluster_.FindLeader("key0");
   ASSERT_NE(leader, nullptr);

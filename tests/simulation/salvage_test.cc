@@ -159,9 +159,11 @@ class MissedSuccessorTest : public testing::TestWithParam<std::uint64_t> {
   }
 
   void RemoveLostNodes() {
-    ASSERT_TRUE(AddSurvivorClient().Administer(
-        "node-remove",
-        {{"nodes", {"node0:7000", "node1:7000"}}, {"dead", true}, {"accept_data_loss", true}}));
+    ASSERT_TRUE(
+        AddSurvivorClient().Administer("node-remove", {{"nodes", {"node0:7000", "node1:7000"}},
+                                                       {"dead", true},
+                                                       {"accept_data_loss", true},
+                                                       {"powered_off", true}}));
   }
 
   SimClient& AddSurvivorClient() {

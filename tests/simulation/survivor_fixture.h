@@ -57,7 +57,7 @@ class SurvivorFixture : public testing::TestWithParam<std::uint64_t> {
 
   json MakeRemoval(const std::vector<std::size_t>& nodes,
                    const std::vector<NodeId>& wiped_ids = {}) {
-    json arguments = {{"dead", true}, {"accept_data_loss", true}};
+    json arguments = {{"dead", true}, {"accept_data_loss", true}, {"powered_off", true}};
     for (const NodeId id : wiped_ids) arguments["nodes"] += FormatHexId(id);
     for (const std::size_t node : nodes) arguments["nodes"] += FormatHexId(cluster_.node_id(node));
     return arguments;

@@ -320,24 +320,33 @@ TEST_P(IntactCopyTest, StartsTheRecoveryIfTheDamagedSurvivorIsGivenUp) {
   ExpectRecoveryInOneCommand({members_[0], members_[1], others_[0]}, "old");
 }
 
-TEST_P(IntactCopyTest, RetainsAnOlderCopyAndItsNodeCanStillBeRemoved) {
+TEST_P(IntactCopyTest, RetainsAnOlderCopyAndItsNodeIsRemovedOnlyWithoutIt) {
   ASSERT_NO_FATAL_FAILURE(LoseTheGroupAfterAReplacement(70s));
   SimulatedMachine& former = cluster_.machine(members_[2]);
   std::vector<std::string> segment_paths = former.disk().ListFiles(FormatHexId(group_));
   std::erase_if(segment_paths, [](const std::string& path) { return !path.ends_with(".seg"); });
   ASSERT_FALSE(segment_paths.empty());
   ASSERT_TRUE(RemoveDead({members_[1], others_[0]}));
-  bool is_removed = false;
-  for (int count = 0; count < 60 && !is_removed; ++count) {
-    world_.RunFor(5s);
-    const auto result = client_.Administer("node-remove", {{"nodes", {former.address()}}});
-    is_removed = result && result->value("done", false);
-  }
-  EXPECT_TRUE(is_removed);
+  const auto remove_node = [&]() -> std::string {
+    for (int count = 0; count < 60; ++count) {
+      world_.RunFor(5s);
+      const auto result = client_.Administer("node-remove", {{"nodes", {former.address()}}});
+      if (result && result->value("done", false)) return "removed";
+      if (!result && result.error().code() != StatusCode::kUnavailable) {
+        return result.error().message();
+      }
+    }
+    return "timeout";
+  };
+  EXPECT_THAT(remove_node(), HasSubstr(FormatHexId(group_) + "-damage-"));
   for (const std::string& path : segment_paths) {
     EXPECT_THAT(former.disk().ListFiles("/retained/" + FormatHexId(group_)),
                 testing::Contains(testing::EndsWith(path.substr(path.rfind('/')))));
   }
+  for (const char* reason : {"damage", "superseded"}) {
+    ASSERT_TRUE(client_.Administer("copies-delete", {{"reason", reason}}));
+  }
+  EXPECT_EQ(remove_node(), "removed");
 }
 
 TEST_P(SurvivorSelectionTest, FormerMemberWithTheNewestLogIsPreferredToAStaleVoter) {
@@ -482,7 +491,7 @@ TEST_P(NominatedLearnerTest, AcknowledgesNoWriteWithOnlyAVoterOnItsHost) {
                               request.ParseFromString(std::string(frame->body.view())) &&
                               GroupId{request.group()} == group};
   });
-  nlohmann::json arguments = {{"dead", true}, {"accept_data_loss", true}};
+  nlohmann::json arguments = {{"dead", true}, {"accept_data_loss", true}, {"powered_off", true}};
   for (const std::size_t node : {members[0], members[1]}) {
     arguments["nodes"] += cluster.machine(node).address();
     cluster.DestroyNode(node);
@@ -520,7 +529,7 @@ TEST_P(StaleCoordinatorTest, WaitsForANodeThatJoinedInItsAbsence) {
   world.RunFor(60s);
   ASSERT_TRUE(client.Put("key", "new").ok());
   world.RunFor(1s);
-  nlohmann::json arguments = {{"dead", true}, {"accept_data_loss", true}};
+  nlohmann::json arguments = {{"dead", true}, {"accept_data_loss", true}, {"powered_off", true}};
   for (const std::size_t node : {0, 1}) {
     arguments["nodes"] += cluster.machine(node).address();
     cluster.DestroyNode(node);
@@ -559,8 +568,10 @@ TEST(SharedHostTest, SoleSurvivorDoesNotPromoteALearnerOnItsOwnHost) {
   const nlohmann::json lost_addresses = {cluster.machine(members[1]).address(),
                                          cluster.machine(members[2]).address()};
   SimClient& operator_client = cluster.AddClient({.timeout = 30s});
-  ASSERT_TRUE(operator_client.Administer(
-      "node-remove", {{"nodes", lost_addresses}, {"dead", true}, {"accept_data_loss", true}}));
+  ASSERT_TRUE(operator_client.Administer("node-remove", {{"nodes", lost_addresses},
+                                                         {"dead", true},
+                                                         {"accept_data_loss", true},
+                                                         {"powered_off", true}}));
   cluster.world().RunFor(20s);
   cluster.AddNode();
   cluster.world().RunFor(30s);

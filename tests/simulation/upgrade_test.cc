@@ -307,7 +307,8 @@ TEST_F(UpgradeTest, ForcedRecoveryFromAReplicaWithoutTheVersionLogsItAgain) {
               {{"nodes",
                 {cluster_.machine(members[0]).address(), cluster_.machine(members[1]).address()}},
                {"dead", true},
-               {"accept_data_loss", true}});
+               {"accept_data_loss", true},
+               {"powered_off", true}});
   ASSERT_TRUE(removal) << removal.error().ToString();
   ExpectFinalized(cluster_);
   EXPECT_GT(world_.GetProbeCount("recovery.buckets_withheld"), 0);
@@ -345,9 +346,10 @@ TEST_F(UpgradeTest, ForgottenDeadVoterDoesNotCount) {
   world_.RunFor(15s);
   const Result<nlohmann::json> removal =
       cluster_.AddClient({.timeout = 2min})
-          .Administer(
-              "node-remove",
-              {{"nodes", {FormatHexId(lost_id)}}, {"dead", true}, {"accept_data_loss", true}});
+          .Administer("node-remove", {{"nodes", {FormatHexId(lost_id)}},
+                                      {"dead", true},
+                                      {"accept_data_loss", true},
+                                      {"powered_off", true}});
   EXPECT_TRUE(removal) << removal.error().ToString();
 }
 

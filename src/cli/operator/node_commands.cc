@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/error.h"
 #include "cli/connection_flags.h"
@@ -25,14 +26,33 @@ struct NodeFlags {
   bool cancel = false;
   bool dead = false;
   bool accept_data_loss = false;
+  bool powered_off = false;
+  std::optional<std::uint64_t> remaining_nodes;
   std::map<std::string, std::string> running_seeds;  // See ListRunningSeeds.
 
+  Status CheckConsistency() const {
+    const auto refuse = [](const char* message) {
+      return Status(StatusCode::kInvalidArgument, message);
+    };
+    if (accept_data_loss && !dead) return refuse("--accept-data-loss needs --dead");
+    if ((powered_off || remaining_nodes) && !accept_data_loss) {
+      return refuse("--powered-off and --remaining-nodes need --accept-data-loss");
+    }
+    if (!powered_off || remaining_nodes) return Status::Ok();
+    return refuse(
+        "--powered-off needs --remaining-nodes N, where N counts all other nodes of the cluster, "
+        "also stopped ones");
+  }
+
   json GetArguments() const {
-    return {{"nodes", nodes},
-            {"cancel", cancel},
-            {"dead", dead},
-            {"accept_data_loss", accept_data_loss},
-            {"running_nodes", running_seeds}};
+    json arguments = {{"nodes", nodes},
+                      {"cancel", cancel},
+                      {"dead", dead},
+                      {"accept_data_loss", accept_data_loss},
+                      {"powered_off", powered_off},
+                      {"running_nodes", running_seeds}};
+    if (remaining_nodes) arguments["remaining_nodes"] = *remaining_nodes;
+    return arguments;
   }
 };
 
@@ -110,6 +130,11 @@ Status RemoveNodes(Client& client, const NodeFlags& parsed_flags) {
                                             : WaitUntilDone(client, "node-remove", flags, result));
   fmt::print("{}: {}\n", fmt::join(flags.nodes, ", "),
              flags.dead ? "declared dead; `rpstore status` shows the rebuild" : "removed");
+  for (const std::string& host : result.value("unchecked_nodes", std::vector<std::string>())) {
+    PrintDiagnostic(host +
+                    " does not answer, and may have retained copies: run `rpstore salvage` "
+                    "on its data directory before you empty it");
+  }
   if (flags.dead) {
     if (GetAffectedRegions(result) != GetAffectedRegions(preview)) PrintAffectedRanges(result);
     const auto unreached = result.value("unreached_nodes", std::vector<std::string>());
@@ -149,9 +174,7 @@ std::shared_ptr<NodeFlags> SetNodeAction(Command& command, std::chrono::nanoseco
   flags->connection.timeout = default_timeout;
   flags->connection.AddTo(command);
   command.SetAction([flags, action] {
-    if (flags->accept_data_loss && !flags->dead) {
-      return Status(StatusCode::kInvalidArgument, "--accept-data-loss needs --dead");
-    }
+    RP_RETURN_IF_ERROR(flags->CheckConsistency());
     ConnectionFlags per_request = flags->connection;
     per_request.timeout = kSurveyCommandTimeout;
     const auto client = per_request.OpenClient();
@@ -176,6 +199,11 @@ const CommandRegistration kRegistration([](Command& root) {
                  "The nodes are permanently stopped: fence them instead of draining");
   remove.AddFlag("--accept-data-loss", &flags->accept_data_loss,
                  "With --dead: recover groups even from one replica or an unverified one");
+  remove.AddFlag(
+      "--powered-off", &flags->powered_off,
+      "With --accept-data-loss: the nodes cannot run again, so no lease has to stop them");
+  remove.AddOption("--remaining-nodes", &flags->remaining_nodes,
+                   "With --powered-off: the number of all other nodes, running or not");
 
   Command safe =
       node.AddSubcommand("safe-to-stop", "Wait until every group keeps a quorum without the nodes");

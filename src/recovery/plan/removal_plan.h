@@ -15,6 +15,9 @@ struct RemovalRequest {
   bool accepts_data_loss = false;
   // Why the collecting node may not know every node. Such a node may hold the newest replica.
   Status node_list_status;
+  // The operator's statements: that the dead nodes cannot run, and how many hosts remain.
+  bool are_powered_off = false;
+  std::optional<std::size_t> remaining_host_count;
 };
 
 struct RemovalPlan {
@@ -22,6 +25,8 @@ struct RemovalPlan {
   bool risks_data_loss = false;
   NodeSet dead_nodes;                    // The named and the departed ones.
   std::vector<NodeInfo> departed_nodes;  // See SelectDepartedNodes.
+  // The dead hosts that no lease would keep from serving behind a partition.
+  std::set<std::string> unleased_hosts;
   RecoveryPlan recovery;
   // The groups to recover, except for those whose leader has evidently kept every write.
   std::set<GroupId> groups_at_risk;
@@ -29,8 +34,11 @@ struct RemovalPlan {
   bool suspends_retention = false;
 };
 
-// Fails if a named node has answered, or if a forced recovery would start from an outdated list of
-// nodes.
+// Fails if a named node has answered, if a forced recovery would start from an outdated list of
+// nodes, or if it has `unleased_hosts` that are not stated to be powered off.
 Result<RemovalPlan> PlanRemoval(const ClusterReport& cluster, const RemovalRequest& request);
+
+// Returns what an operator must do about the `unleased_hosts` of `plan`.
+std::string DescribeUnleasedHosts(const RemovalPlan& plan);
 
 }  // namespace rpstore::admin

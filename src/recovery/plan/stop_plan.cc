@@ -6,18 +6,22 @@
 namespace rpstore::admin {
 namespace {
 
-// Returns an empty string if `group` keeps a quorum without `nodes`.
-std::string DescribeQuorumRisk(const GroupReport& group, const NodeSet& nodes) {
+// Returns an empty string if `group` keeps serving without `nodes`.
+std::string DescribeQuorumRisk(const ClusterReport& cluster, const GroupReport& group,
+                               const NodeSet& nodes) {
   if (!group.IsAvailable()) return "waits for " + group.DescribeWait();
   if (group.GetBestReplica().changing_members()) return "is changing its members";
   std::size_t remaining_count = 0;
+  bool has_lease = false;
   for (const Peer& member : group.route.members) {
     if (nodes.contains(member.id)) continue;
     if (!group.IsHealthy(member.id))
       return "has a replica that is down, behind or damaged on " + member.address;
     ++remaining_count;
+    has_lease |= cluster.reports.at(member.id).lease_state() != wire::NodeReport::LEASE_EXPIRED;
   }
-  return remaining_count < 2 ? "would have fewer than two replicas" : "";
+  if (remaining_count < 2) return "would have fewer than two replicas";
+  return has_lease ? "" : "would have no replica on a node with a membership lease";
 }
 
 }  // namespace
@@ -27,7 +31,7 @@ StopPlan PlanStop(const ClusterReport& cluster, const NodeSet& nodes) {
   StopPlan plan;
   if (!needed.completeness.ok()) plan.risks.push_back(needed.completeness.message());
   for (const GroupReport* group : needed.groups) {
-    if (const std::string risk = DescribeQuorumRisk(*group, nodes); !risk.empty()) {
+    if (const std::string risk = DescribeQuorumRisk(cluster, *group, nodes); !risk.empty()) {
       plan.risks.push_back(fmt::format("group {} {}", FormatHexId(group->route.group), risk));
     }
     std::vector<NodeId> quorum;

@@ -154,8 +154,11 @@ def _accept_data_loss(injector: Injector, node_names: list[str], start: float,
 def _declare_dead(injector: Injector, *node_names: str) -> str:
     """Each of `node_names` is an address or a node id."""
     injector.wait_until_nodes_are_up()
-    return injector.cluster.run_command(
-        "node", "remove", "--dead", "--accept-data-loss", *node_names, timeout_seconds=120).stdout
+    cluster = injector.cluster
+    lost_nodes = [node for node in cluster.nodes if node.address in node_names]
+    return cluster.run_command(
+        "node", "remove", "--dead", "--accept-data-loss", *node_names,
+        *cluster.make_power_off_options(lost_nodes), timeout_seconds=120).stdout
 
 
 @contextmanager

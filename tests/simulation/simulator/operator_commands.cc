@@ -25,7 +25,8 @@ void StartCommand(const Node& node, const char* command, const nlohmann::json& a
 }  // namespace
 
 void StartRemoval(const Node& node, const std::set<NodeId>& lost_nodes, bool accept_data_loss) {
-  nlohmann::json arguments = {{"dead", true}, {"accept_data_loss", accept_data_loss}};
+  nlohmann::json arguments = {
+      {"dead", true}, {"accept_data_loss", accept_data_loss}, {"powered_off", true}};
   for (const NodeId lost : lost_nodes)
     arguments["nodes"] += fmt::format("{:016x}", ToInteger(lost));
   StartCommand(node, "node-remove", arguments);

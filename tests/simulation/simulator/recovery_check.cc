@@ -26,7 +26,8 @@ Result<nlohmann::json> DeclareNodeDead(SimClient& client, NodeId node) {
     Result<nlohmann::json> reply =
         client.Administer("node-remove", {{"nodes", {fmt::format("{:016x}", ToInteger(node))}},
                                           {"dead", true},
-                                          {"accept_data_loss", true}});
+                                          {"accept_data_loss", true},
+                                          {"powered_off", true}});
     if (reply) return reply;
     spdlog::warn("OPERATOR got {}", reply.error().ToString());
     if (reply.error().code() != StatusCode::kUnavailable || attempt == kMaxRemovalAttempts) {

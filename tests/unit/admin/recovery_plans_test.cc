@@ -3,6 +3,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "cluster_report/lease_quorum.h"
+#include "group/retained_copy_files.h"
+#include "raft/generation.h"
+#include "recovery/plan/copy_check.h"
 #include "recovery/plan/drain_plan.h"
 #include "recovery/plan/removal_plan.h"
 #include "recovery/plan/repair_preconditions.h"
@@ -112,8 +116,9 @@ TEST(RemovalPlanTest, Decisions) {
        }},
   };
   for (const Case& entry : cases) {
-    EXPECT_EQ(SummarizePlan(PlanRemoval(ClassifyAfter(entry.change),
-                                        {.nodes = entry.nodes, .accepts_data_loss = true})),
+    EXPECT_EQ(SummarizePlan(PlanRemoval(
+                  ClassifyAfter(entry.change),
+                  {.nodes = entry.nodes, .accepts_data_loss = true, .are_powered_off = true})),
               entry.expected)
         << entry.name;
   }
@@ -126,6 +131,127 @@ TEST(RemovalPlanTest, OutdatedNodeListPreventsOnlyAForcedRecovery) {
   const ClusterReport intact = ClassifyAfter([](TestFleet& fleet) { fleet.StopNodes({3}); });
   EXPECT_EQ(SummarizePlan(PlanRemoval(intact, {kNodes({3}), true, outdated})),
             "lossless, no record");
+}
+
+void SetLeaseQuorum(TestFleet& fleet, std::uint64_t node, std::uint32_t grant_count,
+                    TestFleet::Ids hosts) {
+  LeaseQuorum& quorum = fleet.membership.nodes.at(NodeId{node}).lease_quorum = {grant_count};
+  for (const std::uint64_t host : hosts) quorum.hosts.push_back(HostId{host});
+}
+
+TEST(RemovalPlanTest, NodesThatNoLeaseStopsMustBePoweredOff) {
+  struct Case {
+    const char* name;
+    bool is_refused;
+    FleetChange change;
+  };
+  const auto count_four_hosts = [](TestFleet& fleet) { SetLeaseQuorum(fleet, 1, 2, {2, 3, 4}); };
+  const std::vector<Case> cases = {
+      {"no published quorum", true, [](TestFleet& /*fleet*/) {}},
+      {"two of four", false, count_four_hosts},
+      {"two of four, with a silent third", true,
+       [&](TestFleet& fleet) {
+         count_four_hosts(fleet);
+         fleet.StopNodes({4});
+       }},
+      {"two of four, of which one was removed since", true,
+       [&](TestFleet& fleet) {
+         count_four_hosts(fleet);
+         fleet.SetMode({4}, NodeMode::kRemoved);
+       }},
+      {"two of four that an earlier command has named", false,
+       [&](TestFleet& fleet) {
+         count_four_hosts(fleet);
+         fleet.SetMode({1, 2}, NodeMode::kDead);
+       }},
+      {"two of a large cluster", false, [](TestFleet& fleet) { SetLeaseQuorum(fleet, 1, 14, {}); }},
+      {"15 of a large cluster", true,
+       [](TestFleet& fleet) {
+         SetLeaseQuorum(fleet, 1, 14, {});
+         for (std::uint64_t node = 100; node < 113; ++node) {
+           fleet.membership.nodes[NodeId{node}] = {.peer = {NodeId{node}}, .host = HostId{node}};
+         }
+       }},
+  };
+  for (const Case& entry : cases) {
+    TestFleet fleet;
+    fleet.StopNodes({1, 2});
+    SetLeaseQuorum(fleet, 2, 3, {1, 3, 4, 5, 6, 7});
+    entry.change(fleet);
+    RemovalRequest request{.nodes = kNodes({1, 2}), .accepts_data_loss = true};
+    const std::string summary = SummarizePlan(PlanRemoval(fleet.Classify(), request));
+    EXPECT_EQ(summary.find("No membership lease stops node1:1:") != std::string::npos,
+              entry.is_refused)
+        << entry.name << ": " << summary;
+    request.are_powered_off = true;
+    EXPECT_TRUE(PlanRemoval(fleet.Classify(), request)) << entry.name;
+  }
+}
+
+TEST(RemovalPlanTest, OneMemberOfAGroupNeedNotBePoweredOff) {
+  const ClusterReport cluster = ClassifyAfter([](TestFleet& fleet) {
+    fleet.StopNodes({1});
+    fleet.RebootNodes({2, 3});
+  });
+  EXPECT_THAT(SummarizePlan(PlanRemoval(cluster, {kNodes({1}), true})), HasSubstr("nominates"));
+}
+
+void AddCopy(TestFleet& fleet, std::uint64_t node, std::uint64_t index) {
+  wire::NodeReport& report = fleet.GetReport(node);
+  *report.add_retained_copies() = replication::EncodeCopy({.name = fmt::format("copy{}", node),
+                                                           .group = GroupId{1},
+                                                           .reason = CopyReason::kCutoff,
+                                                           .position = {Term{1}, LogIndex{index}}});
+  report.set_retained_copy_count(report.retained_copies_size());
+}
+
+TEST(CopyCheckTest, NodeWithTheOnlyCopyIsNotReleased) {
+  TestFleet fleet;
+  fleet.SetMode({7}, NodeMode::kDraining);
+  const auto check_copies = [&] { return CheckCopiesRemain(fleet.Classify(), kNodes({7})); };
+  EXPECT_TRUE(check_copies().ok());
+  AddCopy(fleet, 7, /*index=*/5);
+  AddCopy(fleet, 1, /*index=*/4);
+  EXPECT_THAT(check_copies().message(), HasSubstr("copy7 on node7:1"));
+  AddCopy(fleet, 2, /*index=*/5);
+  EXPECT_TRUE(check_copies().ok());
+  fleet.GetReport(7).set_retained_copy_count(200);
+  EXPECT_THAT(check_copies().message(), HasSubstr("further copies"));
+  fleet.GetReport(7).set_retained_copy_count(1);
+  fleet.GetReport(7).set_unwritten_copy_count(1);
+  EXPECT_THAT(check_copies().message(), HasSubstr("cannot write a copy"));
+  fleet.GetReport(7).set_unwritten_copy_count(0);
+  fleet.GetReport(2).set_active(false);
+  EXPECT_EQ(check_copies().code(), StatusCode::kInvalidArgument);
+  fleet.GetReport(7).set_has_discardable_copy(true);
+  EXPECT_EQ(check_copies().code(), StatusCode::kUnavailable);
+}
+
+TEST(CopyCheckTest, RemovalWaitsForAReplicaThatHasMissedARecovery) {
+  TestFleet fleet;
+  *fleet.GetReport(7).add_replicas() = fleet.GetReplica(2);
+  fleet.GetReplica(7).set_node(7);
+  ASSERT_TRUE(CheckCopiesRemain(fleet.Classify(), kNodes({7})).ok());
+  fleet.GetReplica(1).set_last_term(ToInteger(raft::GetNextGenerationTerm(Term{1})));
+  EXPECT_EQ(CheckCopiesRemain(fleet.Classify(), kNodes({7})).code(), StatusCode::kUnavailable);
+}
+
+TEST(StopPlanTest, GroupKeepsAReplicaWithALease) {
+  TestFleet fleet;
+  fleet.GetReport(2).set_lease_state(wire::NodeReport::LEASE_EXPIRED);
+  EXPECT_THAT(PlanStop(fleet.Classify(), kNodes({1})).risks, testing::IsEmpty());
+  fleet.GetReport(3).set_lease_state(wire::NodeReport::LEASE_EXPIRED);
+  EXPECT_THAT(PlanStop(fleet.Classify(), kNodes({1})).risks,
+              testing::ElementsAre(HasSubstr("membership lease")));
+}
+
+TEST(LeaseZoneTest, NodesWithoutReplicasDoNotHideTheNeededZone) {
+  TestFleet fleet;
+  const std::string zones = "aabcccaa";
+  fleet.membership.nodes[NodeId{8}] = {.peer = {NodeId{8}, "node8:1"}, .host = HostId{8}};
+  for (auto& [id, node] : fleet.membership.nodes) node.zone = zones.substr(ToInteger(id) - 1, 1);
+  fleet.GetReport(1).set_lease_state(wire::NodeReport::LEASE_HELD);
+  EXPECT_EQ(FindZoneNeededForLeases(fleet.Classify()), "c");
 }
 
 // Leaves nodes 1, 2, 3 and 7 active, with group 1 only.

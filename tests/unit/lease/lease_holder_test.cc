@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::SizeIs;
 
-constexpr TimePoint kStartTime{1h};
+constexpr BootTime kStartTime{1h};
 
 // Returns the hosts 1 to `count`.
 std::set<HostId> MakeHosts(std::uint64_t count) {
@@ -23,7 +23,7 @@ std::set<HostId> MakeHosts(std::uint64_t count) {
 }
 
 // Starts the requests that are due, and returns their hosts. Those in `granting` answer at once.
-std::vector<HostId> RunRequests(LeaseHolder& holder, TimePoint now,
+std::vector<HostId> RunRequests(LeaseHolder& holder, BootTime now,
                                 const std::set<HostId>& granting) {
   const std::set<HostId> hosts = holder.ListHosts();
   std::vector<HostId> asked = holder.StartRequests(now, std::vector(hosts.begin(), hosts.end()));
@@ -48,6 +48,15 @@ TEST(LeaseHolderTest, NeedsAMajorityOrFourteenOtherHosts) {
     EXPECT_EQ(LeaseHolder(MakeHosts(host_count - 1), true).GetRequiredGrantCount(), expected)
         << host_count;
   }
+}
+
+TEST(LeaseHolderTest, TimeForTheFirstRenewalDoesNotDependOnGrants) {
+  LeaseHolder holder(MakeHosts(2), /*is_enforced=*/true);
+  holder.StartRound(kStartTime, MakeHosts(3));
+  ASSERT_TRUE(holder.IsRequired() && holder.IsHeld(kStartTime));
+  EXPECT_FALSE(holder.DependsOnGrants());
+  RunRequests(holder, kStartTime, MakeHosts(3));
+  EXPECT_TRUE(holder.DependsOnGrants());
 }
 
 TEST(LeaseHolderTest, LeaseCountsFromTheOldestRequestThatItNeeds) {
@@ -124,7 +133,7 @@ TEST(LeaseHolderTest, KeepsItsLeaseWhenTwoOfThreeZonesGoSilent) {
     LeaseHolder holder = MakeRenewedHolder(granting);
     std::erase_if(granting, [&](HostId /*host*/) { return random() % 3 != 0; });
     std::set<HostId> asked;
-    for (TimePoint now = kStartTime + 1s; now < kStartTime + 60s; now += 1s) {
+    for (BootTime now = kStartTime + 1s; now < kStartTime + 60s; now += 1s) {
       ASSERT_TRUE(holder.IsHeld(now)) << seed;
       if (holder.IsRoundDue(now)) holder.StartRound(now, MakeHosts(599));
       for (const HostId host : RunRequests(holder, now, granting)) asked.insert(host);
@@ -180,7 +189,7 @@ class DeadHolderRun {
   };
   struct Message {
     HostId host;
-    TimePoint request_time;
+    BootTime request_time;
     bool is_reply = false;
   };
 
@@ -200,8 +209,8 @@ class DeadHolderRun {
   const std::uint64_t host_count_ = 4 + random_() % 40;
   // The most that the lease tolerates, including the holder.
   const std::uint64_t dead_count_ = std::min<std::uint64_t>(14, host_count_ / 2);
-  TimePoint now_ = kStartTime;
-  TimePoint holder_time_ = kStartTime;
+  TimePoint now_{1h};
+  BootTime holder_time_ = kStartTime;
   const TimePoint removal_time_ = now_ + 40s + random_() % 100 * 100ms;
   LeaseHolder holder_{MakeHosts(host_count_ - 1), /*is_enforced=*/true};
   std::map<HostId, Grantor> grantors_;
