@@ -309,8 +309,10 @@ TEST_P(IntactCopyTest, RepairsDamageBeyondTheParityOfASurvivorThatHasCheckpointe
   ASSERT_NO_FATAL_FAILURE(LoseTheGroupAfterAReplacement(70s));
   ASSERT_TRUE(RemoveDead({members_[1], others_[0]}));
   world_.RunFor(60s);
-  EXPECT_KNOWN_BUG("former-member-deletes-intact-copy",
-                   cluster_.AddClient().Get(kKey).value_or("failed") == "old");
+  const Result<std::string> value = cluster_.AddClient().Get(kKey);
+  ASSERT_THAT(value ? *value : value.error().ToString(),
+              testing::MatchesRegex("old|unavailable: .*corruption: checksum mismatch.*"));
+  EXPECT_KNOWN_BUG("former-member-deletes-intact-copy", value.has_value());
 }
 
 TEST_P(IntactCopyTest, StartsTheRecoveryIfTheDamagedSurvivorIsGivenUp) {
