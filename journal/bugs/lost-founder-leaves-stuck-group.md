@@ -16,7 +16,7 @@ so its first election still needs all three. The Spin models start from verified
 
 **Rejected:** Deleting the group leaves its route unavailable until an operator acts. Marking every snapshot of term 1 would let a paused founder verify a wiped disk.
 
-**Lost replies:** A member whose founding reply was lost still started unverified, since its repeated request looked like that of a disk that was rolled back. The request now has a random id that only the process knows,
+**Lost replies:** A member whose founding reply was lost still started unverified, since its repeated request looked like that of a disk that was rolled back. The request now has an id that only the process knows,
 until a fetch succeeds, and the founder marks the reply again for the same id. An id for each attempt did not fix the test: a timeout ends the attempt.
 
 **Cost:** Two wire fields.

@@ -199,7 +199,7 @@ void ReplicaSlot::FetchSnapshot(const Peer& source, LogPosition min_position) {
   EncodePosition(min_position, *request.mutable_min_position());
   request.set_for_repair(replica_ && min_position <= replica_->raft().GetCommitPosition());
   request.set_has_replica(replica_ != nullptr);
-  if (fetch_id_ == 0) fetch_id_ = context_.runtime.random()() | 1;
+  if (fetch_id_ == 0) fetch_id_ = context_.runtime.GetBootTime().time_since_epoch().count();
   request.set_fetch_id(fetch_id_);
   fetcher_ = std::make_unique<SnapshotFetcher>(
       context_, directory_, source, std::move(request),
