@@ -39,10 +39,7 @@ add_test(NAME simulator_one_way_cut COMMAND rpstore_simulator --profile one-fail
                                             2600001665)
 add_test(NAME simulator_one_way_cut_during_handoffs COMMAND rpstore_simulator --profile one-failure
                                                             --seed 2800030910)
-# An expected failure, of the known issue partial-cut-outlasts-write.
 add_test(NAME simulator_partial_cut COMMAND rpstore_simulator --profile one-failure --seed 7400500166)
-set_tests_properties(simulator_partial_cut
-                     PROPERTIES PASS_REGULAR_EXPRESSION "FAILED: insert of .* as outcome_unknown")
 
 file(GLOB fleet_model_sources CONFIGURE_DEPENDS fleet_model/*.cc)
 add_executable(rpstore_fleet_model ${fleet_model_sources})
