@@ -20,4 +20,4 @@ An ordinary restart leaves a gap too, but no cursor in it. Gaps follow splits, m
 
 **Remainder:** A copy can have a clock at or above the cursor, if it was taken during the last window, or another group's clock is that far behind. The writes between the copy and that window's read then stay in the chain as ordinary records, and a later hull can drop them.
 
-**Tests:** `RevertedWindowTest`, `ClockGapsTest`, `test_chain_keeps_the_writes_that_a_reversion_lost`. `CursorBelowTheClockOfTheCopy` is the expected failure.
+**Tests:** `spec/reverted_windows.pml`, `RevertedWindowTest`, `ClockGapsTest`, `test_chain_keeps_the_writes_that_a_reversion_lost`. `CursorBelowTheClockOfTheCopy` is the expected failure.

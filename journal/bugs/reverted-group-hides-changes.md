@@ -48,3 +48,5 @@ The price is a repetition: a group that elects a leader after a first window has
 
 **Tests:** `RevertedWindowTest`, `ChangeWindowTest.FirstWriteOfATermIsAboveTheCursorOfALostLog`, `test_increment_after_all_disks_were_reverted_has_the_new_records`, `test_increment_after_a_reversion_to_before_the_first_window`,
 and `spec/reverted_windows.pml`, with 614,000 states and six mutants.
+
+**Since 0.8.0,** such a range is [reported as lost](reverted-disks-drop-backed-up-records.md), also if the copy has a clock.
