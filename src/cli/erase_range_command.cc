@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <functional>
 #include <future>
 #include <iostream>
 #include <set>
@@ -50,38 +51,52 @@ Status ValidateBounds(const ScanQuery& query) {
           "--route, --from-route and --to-route, --prefix, or both --from and --to are required"};
 }
 
-// Returns the count, the first and last key, and the routes of the records that `options` selects.
+// The count, the first and last key, and the routes of some records.
+class RecordSummary {
+ public:
+  // Keys must ascend.
+  void AddKey(std::string_view key) {
+    if (count_++ == 0) first_key_ = key;
+    last_key_ = key;
+    if (routes_.size() > kMaxListedRoutes) return;
+    if (const auto parts = DecodeKey(key)) routes_.insert(QuoteText(parts->route));
+  }
+
+  // `limit` is that of the scan that supplied the keys.
+  std::string Format(std::optional<std::uint64_t> limit) const {
+    if (count_ == 0) return "0 records";
+    const bool is_truncated = count_ == limit;
+    std::string text =
+        is_truncated ? fmt::format("at least {} records, from {}", count_, QuoteText(first_key_))
+                     : fmt::format("{} record{}, from {} to {}", count_, count_ == 1 ? "" : "s",
+                                   QuoteText(first_key_), QuoteText(last_key_));
+    if (routes_.empty()) return text;
+    return fmt::format(
+        "{}, of the route{} {}{}", text, routes_.size() == 1 ? "" : "s", fmt::join(routes_, ", "),
+        is_truncated || routes_.size() > kMaxListedRoutes ? " and possibly more" : "");
+  }
+
+ private:
+  std::uint64_t count_ = 0;
+  std::string first_key_;
+  std::string last_key_;
+  std::set<std::string> routes_;
+};
+
 Result<std::string> DescribeRecords(Client& client, const ScanOptions& options) {
-  std::string first_key;
-  std::string last_key;
-  std::set<std::string> routes;
+  RecordSummary summary;
   const ScanEnd end = client.ScanStream(options, [&](const ScanResult& batch) {
-    for (const Record& record : batch.records) {
-      if (first_key.empty()) first_key = record.key;
-      last_key = record.key;
-      if (routes.size() > kMaxListedRoutes) continue;
-      if (const auto parts = DecodeKey(record.key)) routes.insert(QuoteText(parts->route));
-    }
+    for (const Record& record : batch.records) summary.AddKey(record.key);
     return true;
   });
   if (!end.status.ok()) return MakeError(end.status.AddContext("nothing was erased"));
-  const std::uint64_t count = end.stats.records;
-  if (count == 0) return "0 records";
-  const bool is_truncated = count == options.limit;
-  std::string text = is_truncated
-                         ? fmt::format("at least {} records, from {}", count, QuoteText(first_key))
-                         : fmt::format("{} record{}, from {} to {}", count, count == 1 ? "" : "s",
-                                       QuoteText(first_key), QuoteText(last_key));
-  if (routes.empty()) return text;
-  return fmt::format("{}, of the route{} {}{}", text, routes.size() == 1 ? "" : "s",
-                     fmt::join(routes, ", "),
-                     is_truncated || routes.size() > kMaxListedRoutes ? " and possibly more" : "");
+  return summary.Format(options.limit);
 }
 
-Status ConfirmErasure(const std::string& description) {
+Status AskForConfirmation(const std::string& question) {
   // The question must reach the terminal even if standard error is logged.
   const int terminal = isatty(STDERR_FILENO) == 1 ? STDERR_FILENO : STDIN_FILENO;
-  if (dprintf(terminal, "Erase %s? This cannot be undone. [y/N] ", description.c_str()) < 0) {
+  if (dprintf(terminal, "%s This cannot be undone. [y/N] ", question.c_str()) < 0) {
     return {StatusCode::kInvalidArgument,
             "nothing was erased: cannot ask for confirmation on the terminal; pass --yes"};
   }
@@ -92,6 +107,19 @@ Status ConfirmErasure(const std::string& description) {
   return {StatusCode::kInvalidArgument, "nothing was erased: the erasure was not confirmed"};
 }
 
+// Returns the description of the records after the last answer. Records may be written while a
+// question waits, and for as long as the range is in use, so a second one also covers those.
+Result<std::string> ConfirmErasure(const std::string& description,
+                                   const std::function<Result<std::string>()>& describe) {
+  if (Status status = AskForConfirmation(fmt::format("Erase {}?", description)); !status.ok())
+    return MakeError(std::move(status));
+  Result<std::string> current = describe();
+  if (!current || *current == description) return current;
+  const Status status = AskForConfirmation(fmt::format(
+      "The range has changed. Erase {}, and any that are written until you answer?", *current));
+  return status.ok() ? describe() : MakeError(status);
+}
+
 Status MakePartialErasureStatus(const Status& error) {
   return MakeStatus(StatusCode::kOutcomeUnknown, "only some of the records are erased: {}",
                     error.ToString());
@@ -99,7 +127,7 @@ Status MakePartialErasureStatus(const Status& error) {
 
 // Erases key by key: any range between two times can contain a key without a time, which may be
 // written after the scan.
-Status EraseScannedRecords(Client& client, const ScanOptions& options) {
+Status EraseScannedRecords(Client& client, const ScanOptions& options, RecordSummary& erased) {
   BulkWriter writer(client, Mutation::Kind::kErase,
                     [](std::string_view, std::uint64_t, const Status& error) { return error; });
   bool has_erased = false;
@@ -112,6 +140,7 @@ Status EraseScannedRecords(Client& client, const ScanOptions& options) {
                    : client.EraseRange(std::string(record.key), KeyRange::ForKey(record.key).high);
       if (!status.ok()) return false;
       has_erased = true;
+      erased.AddKey(record.key);
     }
     return true;
   });
@@ -213,17 +242,23 @@ Status RunEraseRange(Client& client, EraseRangeArguments arguments) {
   const ScanOptions& options = resolved->options;
   ScanOptions count_options = options;
   if (!arguments.dry_run) count_options.limit = kMaxCountedRecords;
-  const Result<std::string> description =
-      arguments.skips_count ? Result<std::string>("all selected records, without counting them")
-                            : DescribeRecords(client, count_options);
+  const auto describe = [&]() -> Result<std::string> {
+    if (arguments.skips_count) return "all selected records, without counting them";
+    return DescribeRecords(client, count_options);
+  };
+  Result<std::string> description = describe();
+  if (description && !arguments.dry_run && !arguments.yes && isatty(STDIN_FILENO) == 1)
+    description = ConfirmErasure(*description, describe);
   if (!description) return description.error();
   if (arguments.dry_run) return WriteStandardOutput(fmt::format("Would erase {}\n", *description));
-  if (!arguments.yes && isatty(STDIN_FILENO) == 1) {
-    RP_RETURN_IF_ERROR(ConfirmErasure(*description));
+  if (options.require_time) {
+    RecordSummary erased;
+    RP_RETURN_IF_ERROR(EraseScannedRecords(client, options, erased));
+    return WriteChangeSummary(fmt::format("Erased {}\n", erased.Format(std::nullopt)));
   }
-  RP_RETURN_IF_ERROR(options.require_time ? EraseScannedRecords(client, options)
-                                          : EraseSelectedRanges(client, options, *slots, *group));
-  return WriteChangeSummary(fmt::format("Erased {}\n", *description));
+  RP_RETURN_IF_ERROR(EraseSelectedRanges(client, options, *slots, *group));
+  return WriteChangeSummary(fmt::format("Erased {}{}\n", *description,
+                                        arguments.skips_count ? "" : ", as counted just before"));
 }
 
 const CommandRegistration kRegistration([](Command& root) {

@@ -59,6 +59,24 @@ def test_route_and_times_select_the_records(cluster):
     assert list_keys(cluster) == KEYS[2:]
 
 
+@pytest.mark.parametrize("options", [[], ["--since", "2027-01-01"]])
+def test_record_that_arrives_during_the_question_is_confirmed_and_reported(cluster, options):
+    primary, secondary = pty.openpty()
+    command = cluster.make_client_command(["erase-range", "--route", "R1", *options])
+    with subprocess.Popen(command, stdin=secondary, stderr=secondary, stdout=subprocess.PIPE,
+                          text=True) as process:
+        os.close(secondary)
+        for count in 2, 3:
+            screen = b""
+            while b"[y/N]" not in screen:
+                screen += os.read(primary, 4096)
+            assert b"Erase %d records" % count in screen
+            cluster.run_command("put", f"R1/2027-01-09T06:00:00.000000Z/P{count}", "late")
+            os.write(primary, b"y\n")
+        assert process.stdout.read().startswith("Erased 4 records")
+    os.close(primary)
+
+
 @pytest.mark.parametrize("answer, options, is_confirmed", [
     (b"\n", [], False), (b"\x04", [], False), (b"Yes\n", [], True), (b"", ["--yes"], True)])
 @pytest.mark.parametrize("is_logged", [False, True])
