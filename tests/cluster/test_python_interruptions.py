@@ -147,25 +147,39 @@ def test_sigint_ends_a_program_whose_call_waits(install_root, records, function,
     assert result.returncode == -signal.SIGINT, result.stderr
 
 
-def test_interrupted_delivery_ends_every_asyncio_call(rpstore, records, monkeypatch):
-    def interrupt_delivery(*_):
+def run_with_interrupted_delivery(rpstore, monkeypatch, coroutine):
+    """Raises KeyboardInterrupt once the first result has left the native queue, and continues."""
+    def interrupt_delivery(queue, call_id):
         monkeypatch.setattr(rpstore._native.CallQueue, "take_outcome", take_outcome)
+        queue.take_outcome(call_id)
         raise KeyboardInterrupt
-
-    async def put_records():
-        async with rpstore.AsyncClient(records.seeds, timeout=600) as client:
-            calls = asyncio.gather(*(client.put(f"k{index}", "") for index in range(20)),
-                                   return_exceptions=True)
-            return await asyncio.wait_for(calls, 60)
 
     take_outcome = rpstore._native.CallQueue.__dict__["take_outcome"]
     monkeypatch.setattr(rpstore._native.CallQueue, "take_outcome", interrupt_delivery)
     with closing(asyncio.new_event_loop()) as loop:
-        task = loop.create_task(put_records())
+        task = loop.create_task(asyncio.wait_for(coroutine, 60))
         with pytest.raises(KeyboardInterrupt):
             loop.run_until_complete(task)
-        errors = list(filter(None, loop.run_until_complete(task)))
-    assert list(map(type, errors)) == [rpstore.OutcomeUnknownError]
+        return loop.run_until_complete(task)
+
+
+def test_interrupted_delivery_ends_every_asyncio_call(rpstore, records, monkeypatch):
+    async def put_records():
+        async with rpstore.AsyncClient(records.seeds, timeout=600) as client:
+            return await asyncio.gather(*(client.put(f"k{index}", "") for index in range(20)),
+                                        return_exceptions=True)
+
+    errors = run_with_interrupted_delivery(rpstore, monkeypatch, put_records())
+    assert [type(error) for error in errors if error] == [rpstore.OutcomeUnknownError]
+
+
+def test_interrupted_delivery_fails_an_asyncio_stream(rpstore, records, monkeypatch):
+    async def read_records():
+        async with rpstore.AsyncClient(records.seeds, timeout=600) as client:
+            return [record async for record in client.scan_stream(prefix="R1/")]
+
+    with pytest.raises(rpstore.UnavailableError, match="interrupted"):
+        run_with_interrupted_delivery(rpstore, monkeypatch, read_records())
 
 
 def test_asyncio_client_closes_after_the_main_thread_has_returned(install_root, records):
