@@ -115,7 +115,8 @@ class Injector:
 
     def count_tail_groups(self, route: str) -> int:
         key = _format_next_key(route)
-        listing = self.cluster.run_command("buckets", "--from", key, "--to", key + "0", "--json")
+        listing = self.cluster.run_command("buckets", "--from", key, "--to", key + "0", "--json",
+                                           check=False)  # A fault may leave a gap.
         return len({bucket["group"] for bucket in json.loads(listing.stdout)})
 
     def list_spread_routes(self) -> list[str]:

@@ -2,8 +2,10 @@
 
 import json
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster, wait_until
+from record_files import import_records, make_records
 
 SCATTER_OPTIONS = ["--bucket-capacity", "64KiB", "--placement", "scatter"]
 
@@ -92,6 +94,31 @@ def test_bucket_listing_escapes_binary_keys(start_cluster: Callable[..., Cluster
     buckets = json.loads(cluster.run_command("buckets", "--json").stdout)
     assert buckets[0]["high_base64"] == buckets[1]["low_base64"]
     assert (buckets[0]["low"], buckets[-1]["high"]) == ("", None)
+
+
+def test_bucket_listing_tiles_the_key_space_or_fails(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(6, init_options=["--bucket-capacity", "4KiB", "--placement", "scatter"])
+
+    def list_buckets() -> int:
+        result = cluster.run_command("buckets", "--json", check=False)
+        buckets = json.loads(result.stdout)
+        if result.returncode != 0:
+            assert result.returncode == 3 and "the listing is incomplete" in result.stderr
+        elif not any(bucket["slots"] for bucket in buckets):
+            assert ["", *(bucket["high"] for bucket in buckets)] == [
+                *(bucket["low"] for bucket in buckets), None]
+        return result.returncode
+
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(import_records, cluster, make_records("key", 4000, 200))
+        for _ in range(50):
+            list_buckets()
+        writer.result()
+    wait_until(lambda: list_buckets() == 0, "no range moves")
+    replicas = cluster.find_replicas("key")
+    for node in sorted(cluster.nodes, key=lambda node: node in replicas)[1:]:
+        node.kill()
+    assert list_buckets() == 3
 
 
 def test_repair_prints_a_change_before_making_it(start_cluster: Callable[..., Cluster]) -> None:

@@ -37,14 +37,26 @@ struct BucketsFlags {
   bool as_json = false;
 };
 
+// Returns the number of `regions`, which is null in a page of 0.7.0.
+std::size_t PrintAnomalies(const json& regions, std::string_view description) {
+  for (const json& region : regions) {
+    PrintDiagnostic(
+        fmt::format("{} {}", GetRangeFields(region).value_or(KeyRange()).ToString(), description));
+  }
+  return regions.size();
+}
+
 Status PrintBuckets(Client& client, const BucketsFlags& flags) {
   json arguments;
   SetRangeFields(arguments, {flags.from, flags.to.value_or(GetEndKey())});
   const char* separator = "";
+  std::size_t anomaly_count = 0;
   for (bool is_first_page = true; !arguments.is_null(); is_first_page = false) {
     json page;
     RP_RETURN_IF_ERROR(CallAdmin(client, "buckets", arguments, page));
     arguments = page["next"];
+    anomaly_count += PrintAnomalies(page["gaps"], "has no listed owner") +
+                     PrintAnomalies(page["overlaps"], "is listed twice");
     if (flags.as_json) {
       if (is_first_page) fmt::print("[");
       for (const json& bucket : page["buckets"]) {
@@ -57,7 +69,10 @@ Status PrintBuckets(Client& client, const BucketsFlags& flags) {
     }
   }
   if (flags.as_json) fmt::print("]\n");
-  return Status::Ok();
+  if (anomaly_count == 0) return Status::Ok();
+  return {
+      StatusCode::kUnavailable,
+      "the listing is incomplete: those ranges are moving or unavailable; see `rpstore status`"};
 }
 
 void AddBucketsCommand(Command& root) {
