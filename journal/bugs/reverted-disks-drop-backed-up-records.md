@@ -14,6 +14,7 @@ An ordinary restart leaves a gap too, but no cursor in it. Gaps follow splits, m
 | End the gap at the start of the term, as before | A follower's window nearly always spans an election, and would then report a loss |
 | A loss in the bucket's list of erasures | It costs two keys per bucket and restart, and a full list would join two gaps over the cursors between them |
 | One gap per bucket | A second restart before the next window would replace it, or be joined with it |
+| Join the two closest of all gaps, once there are nine | The first version. In 14 rounds of a backup and a restart of all four nodes, three of the last five points had lost intervals. Now only the older half is joined |
 | Compare the window's highest clock too | After an ordinary power loss, another group's clock is always a little above this one's |
 
 **Cost:** 24 bytes of memory per bucket, and 16 more for each of up to eight gaps. If a replica starts during a window and leads before the window reaches it, the next window rereads its group as `lost`.

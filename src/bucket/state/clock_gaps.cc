@@ -13,8 +13,9 @@ void ClockGaps::AddGap(CommitTime low, CommitTime high) {
   if ((end - bounds_.begin()) % 2 == 1) high = *end++;
   bounds_.insert(bounds_.erase(first, end), {low, high});
   if (bounds_.size() <= 2 * kMaxCount) return;
+  // Most cursors are recent, so the newer half stays exact.
   auto closest = bounds_.begin() + 1;
-  for (auto bound = closest; bound + 1 != bounds_.end(); bound += 2) {
+  for (auto bound = closest; bound < bounds_.begin() + kMaxCount; bound += 2) {
     if (bound[1] - bound[0] < closest[1] - closest[0]) closest = bound;
   }
   bounds_.erase(closest, closest + 2);

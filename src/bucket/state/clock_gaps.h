@@ -10,7 +10,7 @@
 namespace rpstore::bucket {
 
 // Intervals of commit times that the clock of some keys has skipped while their disks may have been
-// reverted. See untracked_changes.h. Beyond kMaxCount, the two closest are joined.
+// reverted. See untracked_changes.h. Beyond kMaxCount, two close, old ones are joined.
 class ClockGaps {
  public:
   static constexpr std::size_t kMaxCount = 8;

@@ -42,5 +42,13 @@ TEST(ClockGapsTest, BurstOfRestartsDoesNotCoverAnEarlierCursor) {
   EXPECT_FALSE(gaps.Contains(500));
 }
 
+TEST(ClockGapsTest, CursorBetweenTheLastTwoRestartsIsNeverCovered) {
+  ClockGaps gaps;
+  for (CommitTime index = 0; index < 30; ++index) {
+    gaps.AddGap(100 * index, 100 * index + 50 + index);
+    EXPECT_FALSE(gaps.Contains(100 * index));
+  }
+}
+
 }  // namespace
 }  // namespace rpstore::bucket
