@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/logger.h"
+#include "runtime/tls/certificate_chain.h"
 #include "runtime/tls/openssl_guard.h"
 
 namespace rpstore {
@@ -26,7 +27,7 @@ void ConfigurePolicy(SSL_CTX* context) {
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // An intermediate authority is a trust anchor by itself. Its root would also admit its siblings.
   X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
-  // Both sides already have the authority's certificate, so it is not sent.
+  // BuildSentChain decides which authorities are sent.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
 }
 
@@ -50,26 +51,11 @@ std::string GetSubjectAttribute(const X509* certificate, int nid) {
   return length < 0 ? "" : std::string(text.data(), length);
 }
 
-std::chrono::sys_seconds FindChainExpiryTime(const STACK_OF(X509) * chain) {
-  auto expiry_time = std::chrono::sys_seconds::max();
-  for (int index = 0; index < sk_X509_num(chain); ++index) {
-    std::tm time{};
-    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, index)), &time);
-    expiry_time =
-        std::min(expiry_time, std::chrono::sys_seconds(std::chrono::seconds(timegm(&time))));
-  }
-  return expiry_time;
-}
-
-// Returns the earliest notAfter of the chain from the certificate of `context` to its trust anchor.
-std::chrono::sys_seconds FindExpiryTime(SSL_CTX* context) {
+std::chrono::sys_seconds FindOwnExpiryTime(SSL_CTX* context) {
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(context, &intermediates);
-  const std::shared_ptr<X509_STORE_CTX> verifier(X509_STORE_CTX_new(), X509_STORE_CTX_free);
-  RP_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
-                               SSL_CTX_get0_certificate(context), intermediates) == 1);
-  X509_verify_cert(verifier.get());
-  return FindChainExpiryTime(X509_STORE_CTX_get0_chain(verifier.get()));
+  return FindExpiryTime(SSL_CTX_get_cert_store(context), SSL_CTX_get0_certificate(context),
+                        intermediates, /*verified_chain=*/nullptr);
 }
 
 struct Credentials {
@@ -96,8 +82,7 @@ Result<Credentials> LoadCredentials(const std::string& directory) {
   }
   ConfigureTickets(context);
   if (SSL_CTX_use_certificate_chain_file(context, certificate_path.c_str()) != 1 ||
-      SSL_CTX_build_cert_chain(
-          context, SSL_BUILD_CHAIN_FLAG_UNTRUSTED | SSL_BUILD_CHAIN_FLAG_NO_ROOT) != 1) {
+      !BuildSentChain(context)) {
     return make_error(certificate_path, TakeOpenSslError());
   }
   if (SSL_CTX_use_PrivateKey_file(context, key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
@@ -140,7 +125,7 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& di
   Result<Credentials> credentials = LoadCredentials(directory);
   if (!credentials) return MakeError(credentials.error());
   result->context_ = std::move(credentials->context);
-  result->expiry_time_ = FindExpiryTime(result->context_.get());
+  result->expiry_time_ = FindOwnExpiryTime(result->context_.get());
   result->role_ = credentials->role;
   return result;
 }
@@ -183,7 +168,7 @@ void TlsContext::ReloadChangedFiles() const {
   const Status status = CheckRenewal(context_.get(), role_, credentials);
   if (status.ok()) {
     context_ = std::move(credentials->context);
-    expiry_time_ = FindExpiryTime(context_.get());
+    expiry_time_ = FindOwnExpiryTime(context_.get());
     loaded_version_ = std::move(version);
     GetLogger().info("loaded new TLS files from {}", directory_);
   } else if (std::exchange(refused_version_, version) != version) {
@@ -192,7 +177,9 @@ void TlsContext::ReloadChangedFiles() const {
 }
 
 std::chrono::sys_seconds GetPeerExpiryTime(const SSL* connection) {
-  return FindChainExpiryTime(SSL_get0_verified_chain(connection));
+  return FindExpiryTime(SSL_CTX_get_cert_store(SSL_get_SSL_CTX(connection)),
+                        SSL_get0_peer_certificate(connection), SSL_get_peer_cert_chain(connection),
+                        SSL_get0_verified_chain(connection));
 }
 
 bool IsClientTrusted(const SSL* connection, SSL_CTX* context) {
