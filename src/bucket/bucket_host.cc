@@ -140,7 +140,7 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
     }
     BucketStateMachine* state_machine = FindGroup(group);
     if (state_machine == nullptr || state_machine->leader() == nullptr) {
-      if (state_machine != nullptr) ForwardDecision(state_machine->replica().GetRoute(), request);
+      ForwardDecision(state_machine, request);
       return reply(MakeNotLeaderStatus(group));
     }
     if (request.repair_id() != 0 && request.repair_id() != state_machine->GetRepairId()) {
@@ -154,13 +154,18 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
                                                    /*is_repair=*/request.repair_id() != 0, reply);
   }
 
-  // No group serves a committed range until the target's leader has the decision, and only the link
-  // between the two leaders may be down.
-  void ForwardDecision(const GroupRoute& route, wire::HandoffRequest& request) {
+  // No group serves a committed range until the target's leader has the decision, and the source's
+  // leader may have no link to it. `target` is null unless this node has a replica of the target.
+  void ForwardDecision(BucketStateMachine* target, wire::HandoffRequest& request) {
     if (!request.command().has_decision() || request.forwarded()) return;
+    const auto& routes = context_.membership.groups();
+    const auto gossiped = routes.find(GroupId{request.target()});
+    if (target == nullptr && gossiped == routes.end()) return;
+    const GroupRoute route = target != nullptr ? target->replica().GetRoute() : gossiped->second;
     request.set_forwarded(true);
     for (const Peer& member : route.members) {
-      if (member.id != route.leader || member.id == context_.membership.self().peer.id) continue;
+      if (member.id == context_.membership.self().peer.id) continue;
+      if (target != nullptr && member.id != route.leader) continue;
       context_.transport.Send(member, MessageType::kHandoff, request, {});
       context_.runtime.HitProbe("handoff.decision_forwarded");
     }

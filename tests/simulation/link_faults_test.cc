@@ -120,5 +120,37 @@ TEST(HandoffLinkTest, RangeIsServedWhileTheTwoLeadersAreDisconnected) {
   EXPECT_GT(world.GetProbeCount("handoff.decision_forwarded"), 0);
 }
 
+TEST(HandoffLinkTest, RangeIsServedWhileTheSourceLeaderReachesOnlyOneFollower) {
+  SimCluster cluster({.node_count = 9, .settings = {}});
+  SimulatedWorld& world = cluster.world();
+  ASSERT_TRUE(cluster.Initialize().ok());
+  world.RunFor(30s);
+  SimClient& client = cluster.AddClient();
+  ASSERT_TRUE(client.Put("key", "old").ok());
+  const std::vector<std::size_t> source_nodes = cluster.FindReplicaNodes("key");
+  const auto is_cut_off = [&](const Peer& member) {
+    return member.id != cluster.node_id(source_nodes[0]) &&
+           member.id != cluster.node_id(source_nodes[1]);
+  };
+  GroupRoute target;
+  for (const auto& [group, route] : cluster.node(0)->context().membership.groups()) {
+    if (std::ranges::all_of(route.members, is_cut_off)) target = route;
+  }
+  ASSERT_FALSE(target.members.empty());
+  world.SetProbeHook([&](SimulatedMachine& machine, std::string_view name) {
+    for (std::size_t index = 0; index < cluster.node_count(); ++index) {
+      if (name == "handoff.commit_proposed" && is_cut_off({cluster.node_id(index)})) {
+        world.network().CutLink(machine, cluster.machine(index));
+      }
+    }
+  });
+  const auto handoff = AwaitResult<Status>(
+      world, [&](auto done) { cluster.FindLeader("key")->HandOff(KeyRange::All(), target, done); });
+  ASSERT_EQ(handoff.ToString(), "ok");
+
+  EXPECT_EQ(client.Get("key"), "old");
+  EXPECT_EQ(client.Put("key", "new").ToString(), "ok");
+}
+
 }  // namespace
 }  // namespace rpstore

@@ -31,6 +31,7 @@ GroupCall::GroupCall(HostContext& host, GroupRoute& route, wire::HandoffRequest 
       request_(std::move(request)),
       payload_(std::move(payload)),
       done_(std::move(done)),
+      next_relay_time_(host.runtime.Now() + kHedgeDelay),
       timeout_(timeout) {
   deadline_timer_ = host_.runtime.Schedule(timeout, [this] {
     Complete(MakeStatus(StatusCode::kUnavailable, "group {:016x} did not answer in time: {}",
@@ -45,6 +46,7 @@ void GroupCall::SendRequest() {
     MergeGroupRoute(route_, gossiped->second);
   }
   retry_timer_ = host_.runtime.Schedule(kHedgeDelay, [this] { SendRequest(); });
+  RelayOverdueDecision();
   const std::vector<Peer>& members = route_.members;
   if (members.empty()) return;
   auto recipient = std::find_if(members.begin(), members.end(),
@@ -63,6 +65,20 @@ void GroupCall::SendRequest() {
       *recipient, MessageType::kHandoff, request_,
       {is_bulk ? Lane::kBulk : Lane::kControl, {&payload_, 1}}, timeout_,
       guard_.Wrap([this](const Result<Incoming>& incoming) { HandleReply(incoming); }));
+}
+
+// No group serves a committed range until the target has the decision. The source's leader may
+// reach no member of the target, but it reaches a follower of its own for as long as it leads.
+void GroupCall::RelayOverdueDecision() {
+  if (!request_.command().has_decision() || host_.runtime.Now() < next_relay_time_) return;
+  next_relay_time_ = host_.runtime.Now() + kHedgeDelay;
+  const auto& routes = host_.membership.groups();
+  const auto source = routes.find(GroupId{request_.command().decision().id().source()});
+  if (source == routes.end()) return;
+  for (const Peer& member : source->second.members) {
+    if (member.id == host_.membership.self().peer.id) continue;
+    host_.transport.Send(member, MessageType::kHandoff, request_, {});
+  }
 }
 
 void GroupCall::HandleReply(const Result<Incoming>& incoming) {

@@ -18,6 +18,7 @@ class GroupCall {
 
  private:
   void SendRequest();
+  void RelayOverdueDecision();
   void HandleReply(const Result<Incoming>& incoming);
   void Complete(Status status);
 
@@ -29,6 +30,7 @@ class GroupCall {
   std::size_t send_count_ = 0;
   std::size_t next_member_index_ = 0;
   NodeId last_recipient_{};
+  TimePoint next_relay_time_;
   Status last_error_{StatusCode::kUnavailable, "no reply"};
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> deadline_timer_;
