@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "routing/wire_conversion.h"
+#include "runtime/address.h"
 
 namespace rpstore::client {
 namespace {
@@ -289,11 +290,19 @@ std::size_t ClusterView::ComputePenalty(const Peer& peer, const RetryState& retr
 }
 
 // Nodes fail together, as in a zone, so a contact that is merely not suspected may be silent too.
+// The event loops of one process do so even more often.
 std::size_t ClusterView::ComputeContactPenalty(const Peer& peer, const RetryState& retry,
                                                bool is_avoided) const {
   const bool is_unverified =
       health_.NeedsProbe(peer) || (!retry.failed_peers.empty() && !health_.HasJustAnswered(peer));
-  return 2 * ComputePenalty(peer, retry, is_avoided) + (is_unverified ? 1 : 0);
+  constexpr std::size_t kSiblingPenalty = 8 * ToInteger(Suspicion::kSilent);  // As if it were.
+  const bool has_failed_sibling =
+      health_.HasSilentSibling(peer) || absl::c_any_of(retry.failed_peers, [&](const Peer& failed) {
+        return failed.address != peer.address &&
+               GetHostAddress(failed.address) == GetHostAddress(peer.address);
+      });
+  return 2 * ComputePenalty(peer, retry, is_avoided) + (is_unverified ? 1 : 0) +
+         (has_failed_sibling ? kSiblingPenalty : 0);
 }
 
 }  // namespace rpstore::client

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/address.h"
+
 namespace rpstore::client {
 namespace {
 
@@ -88,6 +90,20 @@ Suspicion NodeHealth::GetSuspicion(const Peer& peer) const {
   const auto entry = suspects_.find(peer.address);
   const bool is_suspected = entry != suspects_.end() && runtime_.Now() < entry->second.expiry_time;
   return is_suspected ? entry->second.suspicion : Suspicion::kNone;
+}
+
+bool NodeHealth::HasSilentSibling(const Peer& peer) const {
+  if (suspects_.empty()) return false;
+  const std::string host(GetHostAddress(peer.address));
+  for (auto entry = suspects_.lower_bound(host);
+       entry != suspects_.end() && entry->first.starts_with(host); ++entry) {
+    const Suspect& suspect = entry->second;
+    if (suspect.suspicion >= Suspicion::kSilent && runtime_.Now() < suspect.expiry_time &&
+        entry->first != peer.address && GetHostAddress(entry->first) == host) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void NodeHealth::ListUnresponsiveNodes(Suspicion min_suspicion, wire::RequestHeader& header) {

@@ -37,6 +37,8 @@ class NodeHealth {
   // Returns whether `peer` has answered within the last moments, while other nodes were suspected.
   bool HasJustAnswered(const Peer& peer) const;
   Suspicion GetSuspicion(const Peer& peer) const;
+  // Returns whether another event loop of the process of `peer` is silent or unreachable.
+  bool HasSilentSibling(const Peer& peer) const;
   // Returns whether `peer` has not answered since it was unreachable, however long ago that was.
   bool NeedsProbe(const Peer& peer) const { return next_probe_times_.contains(peer.address); }
   // Returns TimePoint::min() unless `peer` needs a probe.

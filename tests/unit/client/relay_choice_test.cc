@@ -61,6 +61,20 @@ TEST_F(RelayChoiceTest, HomeNodeOutlastsHedgesAndNewRouteTables) {
   EXPECT_EQ(context_.view.ChooseContact(GroupId{}, {.failed_peers = {home}}), second);
 }
 
+TEST_F(RelayChoiceTest, OtherLoopsOfAFailedProcessAreAvoided) {
+  std::vector<Peer> loops = {{NodeId{1}, "healthy:7000"}};
+  for (std::uint64_t loop = 1; loop <= 15; ++loop) {
+    loops.push_back({NodeId{1 + loop}, fmt::format("paused:7000/{}", loop)});
+  }
+  context_.view.SampleContacts(loops);
+  const Peer failed{NodeId{100}, "paused:7000"};
+  EXPECT_EQ(context_.view.ChooseContact(GroupId{}, {.failed_peers = {failed}}), loops[0]);
+  context_.health.SuspectNode(failed, Suspicion::kSilent);
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_FALSE(context_.view.ChooseNode(GroupId{}, {}, round).address.starts_with("paused"));
+  }
+}
+
 TEST_F(RelayChoiceTest, ClientDoesNotReturnToASilentHomeNode) {
   context_.view.SampleContacts(nodes_);
   const Peer silent_home = GetHomeNode();
