@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/frame.h"
+#include "simulation/harness/route_load.h"
 #include "simulation/harness/scenario_steps.h"
 #include "support/known_bug.h"
 
@@ -133,6 +134,26 @@ TEST_F(UncallableLeaderTest, IsReplacedIfOnlyItsRequestsAreDropped) {
   cluster_.world().network().SetFrameFilter(nullptr);
   ASSERT_TRUE(status.ok() || status.code() == StatusCode::kOutcomeUnknown) << status.ToString();
   EXPECT_KNOWN_BUG("blocked-port-keeps-leader", status.ok()) << status.ToString();
+}
+
+TEST(PartialPartitionTest, ClientKeepsTheOnlyFollowerThatReachesTheLeader) {
+  SimCluster cluster({.settings = {}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimulatedWorld& world = cluster.world();
+  world.RunFor(30s);
+  RouteLoad load(cluster, 200, 1);
+  world.RunFor(1s);
+  const std::vector<std::size_t> replicas = cluster.FindReplicaNodes("R0");
+  SimulatedMachine& leader = cluster.machine(replicas[0]);
+  world.network().CutOneWayLink(load.client().machine(), leader);
+  world.network().CutOneWayLink(leader, cluster.machine(replicas[1]));
+  world.RunFor(3s);
+  const std::uint64_t retry_count = world.GetProbeCount("client.write_retried");
+  world.RunFor(10s);
+  load.Stop();
+  ASSERT_EQ(cluster.FindReplicaNodes("R0")[0], replicas[0]);
+  EXPECT_EQ(load.failed_count(), 0) << load.last_error().ToString();
+  EXPECT_EQ(world.GetProbeCount("client.write_retried"), retry_count);
 }
 
 // Its followers keep hearing it, so only its resignation starts an election.

@@ -82,6 +82,7 @@ const Peer& GroupCaller::ChooseMember(const RetryState& miss_failures) const {
   const Peer* leader = context_.view.FindLeader(group_);
   const NodeId avoided =
       leader != nullptr && context_.health.NeedsProbe(*leader) ? leader->id : NodeId{};
+  if (forwarder_ && !is_suspected(*forwarder_) && retry.failed_peers.empty()) return *forwarder_;
   const Peer& untried =
       context_.view.ChooseNode(group_, retry, context_.runtime.random()(), avoided);
   if (!is_suspected(untried) || last_error_.code() != StatusCode::kNotLeader) return untried;
@@ -139,6 +140,10 @@ void GroupCaller::RecordSuccess(const Attempt& attempt) {
   if (context_.runtime.Now() < attempt.send_time + SharedCallerState::kMinStallThreshold) {
     shared_.last_prompt_send_time = attempt.send_time;
   }
+  const bool has_bypassed_leader =
+      !attempt.is_relayed && attempt.leader != NodeId{} && attempt.target.id != attempt.leader;
+  forwarder_ =
+      has_bypassed_leader && !HasNewLeader(attempt) ? std::optional(attempt.target) : std::nullopt;
   context_.retry_budget.RecordSuccess();
   retry_ = {};
   last_error_ = Status::Ok();
@@ -234,10 +239,11 @@ void GroupCaller::CheckLoss(Attempt& attempt, TimePoint now) const {
   attempt.was_retransmitted = context_.transport->IsUnacknowledgedSince(attempt.target, now);
 }
 
+// The link may be cut in one direction, so a frame from the recipient is no acknowledgement.
 bool GroupCaller::IsQueuedAtRecipient(const Attempt& attempt, TimePoint now) const {
   return attempt.target.id == working_recipient_ && working_recipient_time_ > attempt.send_time &&
          now < attempt.send_time + std::min<Duration>(context_.timeout / 2, kMaxQueuedTime) &&
-         !context_.transport->IsUnacknowledgedSince(attempt.target, now);
+         !context_.transport->IsUnacknowledgedSince(attempt.target, TimePoint::max());
 }
 
 bool GroupCaller::CheckTimeout(Attempt& attempt, TimePoint now) {

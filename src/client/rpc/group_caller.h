@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "client/context.h"
 #include "client/rpc/latency_estimator.h"
 #include "client/rpc/leader_resolver.h"
@@ -120,6 +122,9 @@ class GroupCaller {
   // The last recipient that a look-up has shown to be working, and when.
   NodeId working_recipient_{};
   TimePoint working_recipient_time_;
+  // The member that forwarded the last success, if one did. The other follower may be cut off from
+  // the leader too.
+  std::optional<Peer> forwarder_;
   // A success resets the rest.
   RetryState retry_;
   Status last_error_;
