@@ -1,4 +1,4 @@
-# unsent-write-is-outcome-unknown: Writes of many revoked clients end as `outcome_unknown` (open)
+# unsent-write-is-outcome-unknown: Writes of many revoked clients end as `outcome_unknown`
 
 **Found by:** a model-run test that revoked the certificate of a benchmark.
 
@@ -15,7 +15,9 @@ Up to 1,000 Python clients in one process, each with one call at a time, got onl
 **Cause:** Each client reconnects to each node, and each rejection costs a full handshake: 11,099 in the last run. An attempt whose timeout passes while its connection is still in that queue counts as unanswered,
 although nothing was sent. We inferred this from the stalls, and a node that is paused during one handshake gives the same error. It errs on the safe side, and its message names the revocation.
 
-**Why it is open:** The transport cannot withdraw a request from a connection that is being opened, so the request may still be sent. The client would have to count a write's abandoned attempts
-and forgive those that are refused later, through every split and retry of its batch. A mistake there reports a stored write as refused.
+**Fix:** A write counts its unanswered attempts, and subtracts each whose connection is rejected later. At zero, a refusal is reported as such. The parts of a split batch share the count, so it can only be too high.
+Sequence numbers and deadlines still treat the write as unanswered. Withdrawing the request was rejected, because closing its connection would move the client to the end of the handshake queue.
 
-**Test:** the expected failure `test_write_whose_rejected_handshake_is_slow_is_refused`.
+**What remains:** An attempt at a node that has not answered the handshake yet may still be executed, so its write correctly ends as `outcome_unknown`.
+
+**Test:** `test_write_whose_rejected_handshake_is_slow_is_refused`.

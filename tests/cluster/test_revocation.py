@@ -9,7 +9,6 @@ import pytest
 
 from gateway import run_gateway
 from harness import Process, get_binary_path, issue_certificates, run_rpstore, wait_until
-from known_bugs import known_bug
 from previous_release import get_previous_binary_path, restart_with_binary
 from record_files import scan_records
 from test_tls import open_https_connection, send_https_request
@@ -197,5 +196,4 @@ def test_write_whose_rejected_handshake_is_slow_is_refused(start_tls_cluster, ce
                          "--tls-dir", certificates["writer"])
     timer.join()
     assert "revoked" in result.stderr and scan_records(cluster) == []
-    with known_bug("unsent-write-is-outcome-unknown"):
-        assert result.stderr.startswith("rpstore: permission_denied")
+    assert result.stderr.startswith("rpstore: permission_denied")

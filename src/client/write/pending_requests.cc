@@ -144,7 +144,7 @@ GroupId PendingRequests::FindCurrentOwner(const Request& request) const {
 void PendingRequests::ExpireParts(Request& request, TimePoint now) {
   auto* part = request.parts.begin();
   for (; part != request.parts.end() && part->batch->deadline <= now; ++part) {
-    part->history.unanswered = true;
+    part->history.RecordUnansweredAttempt();
     part->history.last_error = MakeNoReplyStatus(request.attempt.target);
     request.expired_mutation_count += part->indexes.size();
     request.expired_key = part->GetFirstKey();
@@ -177,7 +177,8 @@ void PendingRequests::AbandonRequest(RequestList::iterator request) {
     if (part.batch->erasure == nullptr && part.indexes.size() == part.batch->mutations.size()) {
       request->whole_batches.push_back(part.batch);
     }
-    part.history.unanswered = true;
+    part.history.RecordUnansweredAttempt();
+    request->doubtful_attempt_counts.push_back(part.history.doubtful_attempt_count);
     part.history.last_error = MakeNoReplyStatus(request->attempt.target);
     if (request->owner.group == GroupId{}) {
       part.history.miss_failures.CountFailure(context_.runtime.Now());
@@ -209,7 +210,11 @@ void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<
   const bool is_abandoned = request.is_abandoned;
   RequestList answered;
   answered.splice(answered.end(), is_abandoned ? abandoned_requests_ : requests_, position);
-  if (is_abandoned && !answer) return;
+  if (is_abandoned && !answer) {
+    if (answer.error().code() != StatusCode::kPermissionDenied) return;
+    for (const auto& count : request.doubtful_attempt_counts) --*count;  // It reached no handler.
+    return;
+  }
 
   const TimePoint now = context_.runtime.Now();
   StackMessage<wire::WriteReply> reply_storage;

@@ -55,6 +55,8 @@ class PendingRequests {
     bool is_abandoned = false;
     // Of an abandoned request: the calls whose mutations were all in it.
     std::vector<std::weak_ptr<WriteBatch>> whole_batches;
+    // Of an abandoned request: WriteHistory::doubtful_attempt_count of each of its parts.
+    std::vector<std::shared_ptr<std::size_t>> doubtful_attempt_counts;
   };
   using RequestList = std::list<Request>;
 

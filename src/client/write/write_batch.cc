@@ -18,6 +18,12 @@ Status ValidateMutation(const Mutation& mutation, Mutation::Kind max_kind) {
 
 }  // namespace
 
+void WriteHistory::RecordUnansweredAttempt() {
+  unanswered = true;
+  if (!doubtful_attempt_count) doubtful_attempt_count = std::make_shared<std::size_t>(0);
+  ++*doubtful_attempt_count;
+}
+
 MutationIndexes WriteBatch::Prepare() {
   const Mutation::Kind max_kind = erasure == nullptr ? Mutation::Kind::kErase : kEraseRangeKind;
   MutationIndexes indexes;

@@ -19,6 +19,9 @@ using MutationIndexes = absl::InlinedVector<std::uint32_t, 4>;
 
 // What all earlier attempts of some mutations have in common.
 struct WriteHistory {
+  // Sets `unanswered`, and increments `doubtful_attempt_count`.
+  void RecordUnansweredAttempt();
+
   // An attempt may have taken effect, so no refusal proves that nothing was stored. From then on
   // the sequence numbers and the first-send time, by which servers deduplicate, must not change.
   bool unanswered = false;
@@ -34,6 +37,9 @@ struct WriteHistory {
   // Of the leader that last refused the deadline. The image may not name its group.
   ClockSample refusing_clock;
   std::shared_ptr<const SequenceLease> lease;  // Set while in flight or `unanswered`.
+  // Set if `unanswered`: such attempts, less those whose connection was rejected later. Copies
+  // share it, so it may also count the attempts of other mutations.
+  std::shared_ptr<std::size_t> doubtful_attempt_count;
   Status last_error;
   RetryState misdirections;
   RetryState miss_failures;  // Of the attempts after which the owner was still unknown.

@@ -36,6 +36,7 @@ Status DetermineOutcome(Status status, const WriteHistory& history, Runtime& run
   if (status.code() == StatusCode::kOutcomeUnknown || status.code() == StatusCode::kMisdirected) {
     return status;
   }
+  if (history.doubtful_attempt_count && *history.doubtful_attempt_count == 0) return status;
   runtime.HitProbe("client.refusal_after_unanswered_attempt");
   if (IsBugPlanted("refusal_after_unanswered_attempt")) return status;
   return {StatusCode::kOutcomeUnknown,

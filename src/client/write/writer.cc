@@ -171,7 +171,7 @@ void Writer::ApplyStatuses(WritePart part, ReplyStatuses& statuses,
     if (status.code() == StatusCode::kMisdirected) {
       context_.view.InvalidateOwner(KeyRegion::ForKey(mutation.key), refusing_owner);
     }
-    history.unanswered |= status.code() == StatusCode::kOutcomeUnknown;
+    if (status.code() == StatusCode::kOutcomeUnknown) history.RecordUnansweredAttempt();
     history.last_error = std::move(status);
     part.indexes[retried_count++] = index;
   }
