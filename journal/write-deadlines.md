@@ -27,7 +27,7 @@ The leader checks it where a mutation gets its position in the log. Forwarders a
 - **A request has the deadline of its earliest call.** A call with an earlier deadline than the first does not join the request, or one HTTP caller could make those of others fail.
 - **`outcome_unknown` waits for the deadline of the last attempt.** It used to be returned early: after a final refusal, or 250 ms before the timeout. An attempt's
   deadline is at most two minutes away, so a timeout of days does not become a wait of days.
-- **An insert never costs a round trip.** It carries a deadline only if the leader's admission would have refused so long a wait anyway. Otherwise a request with one old
+- **An insert costs no round trip,** except [after an erasure](bugs/expired-write-lands-after-pause.md). It carries a deadline only if the leader's admission would have refused so long a wait anyway. Otherwise a request with one old
   and many new inserts would be refused in an overload, and resent without pacing.
 - **HTTP takes a wall time,** by the node's clock. A duration would start again when the delayed request arrives. With the parameter, an insert requires the clock too.
 

@@ -27,9 +27,15 @@ ten times a second. An HTTP write makes two more system calls.
 only synchronized clocks could reveal them was wrong: a request can state its [deadline in the leader's clock](../write-deadlines.md). That closes the bug for the
 libraries' and commands' puts and erasures, and for HTTP writes with `deadline`. A `config set` that another change has overtaken is refused too.
 
-**What remains.** An insert has a deadline only if its client has recently written to that leader, since the main job cannot pay a round trip for each
-client and group. A late one overwrites nothing, but can recreate an erased key. An HTTP caller without `deadline`, and clients and leaders of 0.6.0, have only the first fix.
+**Third fix, in 0.8.0.** An insert had a deadline only if its client had recently written to that leader, since the main job cannot pay a round trip for each client and group.
+A late one overwrites nothing, but could recreate an erased key. Now a leader requires the deadline of inserts too while its group has had a recent erasure, and the floor refuses them afterwards.
+An erasure leaves an entry in the deduplication table under a reserved client id, so checkpoints, handoffs and the floor handle it without a new field. It starts with the cluster version 0.8.
+
+That costs a client one round trip for each leader, for about two minutes after an erasure in that group. An insert now also returns `outcome_unknown` only at its timeout.
+
+**What remains.** An HTTP caller without `deadline` has only the first fix: nothing tells a node how long the network has delayed its request. If the inserting client's time is ahead of the erasing one's, a
+delay of two minutes has a gap of that difference.
 etcd's [API guarantees](https://etcd.io/docs/v3.3/learning/api_guarantees) leave the status of any operation that timed out uncertain.
 
-**Tests.** `WriteDeadlineTest`, of which `LateFirstInsertRecreatesNoErasedKey` is the expected failure; `HeldWriteDeadlineTest`; `LateWriteTest`; `TcpConnectionTest`;
+**Tests.** `WriteDeadlineTest`; `HeldWriteDeadlineTest`; `LateWriteTest`; `TcpConnectionTest`;
 `tests/cluster/test_late_requests.py`; `RetentionChangeTest.OtherSettingWhoseCallerHasDisconnectedUnnoticedIsDropped`.

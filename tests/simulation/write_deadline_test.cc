@@ -5,7 +5,6 @@
 #include "protocol/client.pb.h"
 #include "protocol/frame.h"
 #include "simulation/harness/sim_cluster.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -191,7 +190,7 @@ TEST_F(WriteDeadlineTest, CallerDeadlinePassesWhileTheClientIsSuspended) {
 TEST_F(WriteDeadlineTest, LateInsertOfAClientThatKnowsTheClockRecreatesNoErasedKey) {
   const wire::WriteRequest request =
       CaptureRequest([&] { return late_client_.Insert(kKey, "old"); });
-  EXPECT_EQ(request.deadline_mode(), wire::WriteRequest::DEADLINE_OPTIONAL);
+  EXPECT_EQ(request.deadline_mode(), wire::WriteRequest::DEADLINE_REQUIRED_AFTER_ERASURE);
   ASSERT_TRUE(client_.Erase(kKey).ok());
   world_.RunFor(1s);
   DeliverRequest(request, replicas_.at(0));
@@ -204,7 +203,38 @@ TEST_F(WriteDeadlineTest, LateFirstInsertRecreatesNoErasedKey) {
       CaptureRequest([&] { return late_client_.Insert(kKey, "old"); });
   ASSERT_TRUE(client_.Erase(kKey).ok());
   DeliverRequest(request, replicas_.at(0));
-  EXPECT_KNOWN_BUG("expired-write-lands-after-pause", !client_.Get(kKey));
+  EXPECT_EQ(client_.Get(kKey).error().code(), StatusCode::kNotFound);
+}
+
+TEST_F(WriteDeadlineTest, LateFirstInsertRecreatesNoErasedKeyAtAnyLaterOwnerOrTime) {
+  late_client_.Restart();
+  const wire::WriteRequest request =
+      CaptureRequest([&] { return late_client_.Insert(kKey, "old"); });
+  const auto expect_refusal = [&](const char* step) {
+    world_.RunFor(3s);
+    const wire::WriteReply reply = DeliverRequest(request, cluster_.FindReplicaNodes(kKey).at(0));
+    EXPECT_EQ(reply.codes(0), ToInteger(StatusCode::kUnavailable)) << step;
+    EXPECT_FALSE(client_.Get(kKey)) << step;
+  };
+  ASSERT_TRUE(client_.EraseRange({"a", "z"}).ok());
+  ASSERT_TRUE(cluster_.MoveBucket(kKey, GetOtherRoute()).ok());
+  expect_refusal("handoff");
+  for (const std::size_t node : replicas_) cluster_.machine(node).Crash();
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  for (int count = 0; count < 10; ++count) {
+    world_.RunFor(20s);
+    expect_refusal("restart");
+  }
+}
+
+TEST_F(WriteDeadlineTest, InsertFetchesTheClockOnlyForAWhileAfterAnErasure) {
+  ASSERT_TRUE(late_client_.Erase(kKey).ok());
+  const std::uint64_t initial_count = CountClockFetches();
+  for (const char* key : {"a", "b"}) ASSERT_TRUE(client_.Insert(key, "value").ok());
+  EXPECT_EQ(CountClockFetches(), initial_count + 1);
+  world_.RunFor(5min);
+  ASSERT_TRUE(cluster_.AddClient().Insert("c", "value").ok());
+  EXPECT_EQ(CountClockFetches(), initial_count + 1);
 }
 
 TEST_F(WriteDeadlineTest, OnlyTheFirstPutFetchesTheClock) {

@@ -68,6 +68,11 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
   write.codes.resize(request.mutations_size());
   write.reports_clock = request.deadline_mode() != wire::WriteRequest::DEADLINE_NONE;
   write.expiry_time = deadline_clock_.GetExpiryTime(request);
+  if (write.expiry_time == BootTime::max() &&
+      request.deadline_mode() == wire::WriteRequest::DEADLINE_REQUIRED_AFTER_ERASURE &&
+      HasRecentErasure()) {
+    write.expiry_time = BootTime::min();
+  }
   if (RefuseIfExpired(write)) {
     write.is_deadline_refused = true;
     return SendReply(write);
@@ -148,6 +153,13 @@ std::optional<MutationStatus> WriteQueue::AdmitRequest(const RequestStamp& stamp
   return std::nullopt;
 }
 
+// The table lacks the erasures that are not applied yet.
+bool WriteQueue::HasRecentErasure() const {
+  constexpr Duration kMaxApplyDelay = std::chrono::minutes(2);
+  return context_.state.deduplication.HasRecentErasure() ||
+         context_.host.runtime.Now() < last_erasure_time_ + kMaxApplyDelay;
+}
+
 bool WriteQueue::RefuseIfExpired(PendingWrite& write) {
   Runtime& runtime = context_.host.runtime;
   if (write.expiry_time == BootTime::max() || runtime.GetBootTime() < write.expiry_time)
@@ -184,6 +196,7 @@ std::optional<MutationStatus> WriteQueue::AdmitMutation(std::uint64_t client_id,
     return MutationStatus{StatusCode::kOverloaded,
                           "the disk reads of inserts lag behind the writes"};
   }
+  if (!mutation.IsStoring()) last_erasure_time_ = context_.host.runtime.Now();
   return std::nullopt;
 }
 

@@ -68,6 +68,9 @@ class WriteQueue {
                    PendingWrite write);
   // Returns whether a mutation that is not applied yet may change a record of `range`.
   bool HasPendingWrite(const KeyRange& range) const;
+  // Returns whether an insert without a deadline could recreate a key that was erased after its
+  // call had returned.
+  bool HasRecentErasure() const;
   // Refuses the undecided mutations of `write` if it has expired, and returns whether it did.
   bool RefuseIfExpired(PendingWrite& write);
   std::optional<MutationStatus> AdmitMutation(std::uint64_t client_id, const MutationView& mutation,
@@ -100,8 +103,9 @@ class WriteQueue {
   UnappliedKeys unapplied_keys_;
   std::vector<HeldWrite> held_;
   std::size_t held_bytes_ = 0;
-  std::unique_ptr<Timer> hold_timer_;  // Set while `held_` is not empty.
-  wire::WriteReply reply_;             // Reused, to avoid allocations.
+  std::unique_ptr<Timer> hold_timer_;               // Set while `held_` is not empty.
+  wire::WriteReply reply_;                          // Reused, to avoid allocations.
+  TimePoint last_erasure_time_ = TimePoint::min();  // Of its admission.
   bool is_paused_ = false;
   CallbackGuard guard_;
 };

@@ -17,12 +17,18 @@ namespace rpstore::bucket {
 // result here, is in its client's finished set, or was first sent before the floor.
 class DeduplicationTable {
  public:
+  // The entry that lasts until the floor has passed every erasure, and follows the erased buckets
+  // like the entry of a client. The id of a real client is odd.
+  static constexpr std::uint64_t kErasureClientId = UINT64_MAX - 1;
+
   // Extends the client's finished set and raises its newest first-send time. The reference is valid
   // until the next call of UpdateClient, RaiseFloor or Merge.
   ClientResults& UpdateClient(std::uint64_t client_id, std::uint64_t low_water_mark,
                               std::uint64_t newest_send_time_us,
                               std::span<const std::uint64_t> interval_lengths = {});
   const ClientResults* FindClient(std::uint64_t client_id) const;
+  // Returns whether a delayed insert that is above the floor could recreate an erased key.
+  bool HasRecentErasure() const { return FindClient(kErasureClientId) != nullptr; }
   // Loads the state of these clients into the processor's cache.
   void PrefetchClients(std::span<const std::uint64_t> client_ids) const;
   // `high` is empty, except for the erasure of `slots` in [key, high).

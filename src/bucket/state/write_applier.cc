@@ -51,7 +51,7 @@ bool WriteApplier::ApplyRequest(const Slice& entry, const RequestStamp& stamp,
   while (true) {
     const std::size_t offset = entry.size() - reader.remaining().size();
     MutationView mutation;
-    if (!ReadMutation(reader, mutation)) return true;
+    if (!ReadMutation(reader, mutation)) break;
     if (mutation.HasBlocks()) [[unlikely]] {
       ApplyBlocks(entry, stamp, client, mutation);
       continue;
@@ -65,6 +65,12 @@ bool WriteApplier::ApplyRequest(const Slice& entry, const RequestStamp& stamp,
     }
     outcomes_.push_back(*outcome);
   }
+  // This invalidates `client`.
+  if (std::exchange(has_erased_, false)) [[unlikely]] {
+    state_.deduplication.UpdateClient(DeduplicationTable::kErasureClientId, /*low_water_mark=*/0,
+                                      stamp.newest_send_time_us);
+  }
+  return true;
 }
 
 std::optional<MutationOutcome> WriteApplier::ApplyMutation(const RequestStamp& stamp,
@@ -105,6 +111,7 @@ std::optional<MutationOutcome> WriteApplier::ApplyMutation(const RequestStamp& s
       state_.counters.ingested_bytes += mutation.key.size() + mutation.value.size();
     } else {
       state_.store->Erase(mutation.key);
+      MarkErasure(*bucket);
       RecordErasure(state_, *bucket, KeyRange::ForKey(mutation.key));
     }
     observer_.OnRecordsChanged(*bucket, mutation);
@@ -177,11 +184,18 @@ void WriteApplier::EraseRegion(const KeyRegion& region, std::uint64_t client_id)
   EraseRecords(state_, region);
   for (OwnedBucket& bucket : state_.buckets.GetOverlapping(region.range)) {
     bucket.writers.AddClient(client_id);
+    MarkErasure(bucket);
     const KeyRange clipped = region.range.Intersect(bucket.descriptor.range);
     RecordErasure(state_, bucket, clipped);
     observer_.OnRecordsChanged(bucket, {wire::Mutation::ERASE_RANGE, 0, clipped.low, clipped.high,
                                         /*is_key_absent=*/false, region.slots});
   }
+}
+
+void WriteApplier::MarkErasure(OwnedBucket& bucket) {
+  if (state_.cluster_version < ClusterVersion::kRelease08) return;
+  bucket.writers.AddClient(DeduplicationTable::kErasureClientId);
+  has_erased_ = true;
 }
 
 std::optional<Timestamp> WriteApplier::GetCutoff() const {

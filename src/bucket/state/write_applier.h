@@ -64,6 +64,7 @@ class WriteApplier {
                    const MutationView& mutation);
   MutationOutcome GetRefusal(const MutationView& mutation);
   void EraseRegion(const KeyRegion& region, std::uint64_t client_id);
+  void MarkErasure(OwnedBucket& bucket);
   // Returns nullopt if no key can be expired.
   std::optional<Timestamp> GetCutoff() const;
   bool IsExpired(std::string_view key) const;
@@ -79,6 +80,7 @@ class WriteApplier {
   std::vector<MutationOutcome> outcomes_;
   std::vector<std::uint64_t> client_ids_;  // Reused by PrefetchClients.
   std::optional<Suspension> suspension_;
+  bool has_erased_ = false;  // In the current request.
   // Taken when the read ends, because the cache may evict the block before the entry resumes.
   std::optional<Comparison> loaded_comparison_;
   // The length of the suffix of the current entry that PrefetchInserts has not examined.

@@ -82,7 +82,11 @@ const Peer& GroupCaller::ChooseMember(const RetryState& miss_failures) const {
   const Peer* leader = context_.view.FindLeader(group_);
   const NodeId avoided =
       leader != nullptr && context_.health.NeedsProbe(*leader) ? leader->id : NodeId{};
-  if (forwarder_ && !is_suspected(*forwarder_) && retry.failed_peers.empty()) return *forwarder_;
+  if (const auto forwarder = shared_.forwarders.find(group_);
+      forwarder != shared_.forwarders.end() && retry.failed_peers.empty() &&
+      !is_suspected(forwarder->second)) {
+    return forwarder->second;
+  }
   const Peer& untried =
       context_.view.ChooseNode(group_, retry, context_.runtime.random()(), avoided);
   if (!is_suspected(untried) || last_error_.code() != StatusCode::kNotLeader) return untried;
@@ -136,14 +140,23 @@ void GroupCaller::RecordLatency(const Attempt& attempt, Duration retry_after) {
   shared_.recent_retry_after = std::max(shared_.recent_retry_after / 2, retry_after);
 }
 
+void GroupCaller::RecordForwarder(const Attempt& attempt) {
+  constexpr std::size_t kMaxForwarders = 4096;
+  auto& forwarders = shared_.forwarders;
+  if (attempt.is_relayed || attempt.leader == NodeId{} || attempt.target.id == attempt.leader ||
+      HasNewLeader(attempt)) {
+    if (!forwarders.empty()) forwarders.erase(group_);
+    return;
+  }
+  if (forwarders.size() == kMaxForwarders) forwarders.clear();
+  forwarders[group_] = attempt.target;
+}
+
 void GroupCaller::RecordSuccess(const Attempt& attempt) {
   if (context_.runtime.Now() < attempt.send_time + SharedCallerState::kMinStallThreshold) {
     shared_.last_prompt_send_time = attempt.send_time;
   }
-  const bool has_bypassed_leader =
-      !attempt.is_relayed && attempt.leader != NodeId{} && attempt.target.id != attempt.leader;
-  forwarder_ =
-      has_bypassed_leader && !HasNewLeader(attempt) ? std::optional(attempt.target) : std::nullopt;
+  RecordForwarder(attempt);
   context_.retry_budget.RecordSuccess();
   retry_ = {};
   last_error_ = Status::Ok();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <absl/container/flat_hash_map.h>
 
 #include "client/context.h"
 #include "client/rpc/latency_estimator.h"
@@ -35,6 +35,9 @@ struct SharedCallerState {
   TimePoint next_late_sample_time;
   TimePoint next_free_resend_time;
   TimePoint last_prompt_send_time;  // Of the last request that succeeded without stalling.
+  // The member that forwarded a group's last success, if one did. The other follower may be cut off
+  // from the leader too.
+  absl::flat_hash_map<GroupId, Peer> forwarders;
 };
 
 // Gets requests to the leader of one group: chooses each one's recipient, backs off after
@@ -105,6 +108,7 @@ class GroupCaller {
   // behind it.
   bool IsQueuedAtRecipient(const Attempt& attempt, TimePoint now) const;
   void CheckLoss(Attempt& attempt, TimePoint now) const;
+  void RecordForwarder(const Attempt& attempt);
   const Peer* ChooseRelay();
   const Peer& ChooseMember(const RetryState& miss_failures) const;
   bool HasLostRecipient(const Attempt& attempt) const;
@@ -122,9 +126,6 @@ class GroupCaller {
   // The last recipient that a look-up has shown to be working, and when.
   NodeId working_recipient_{};
   TimePoint working_recipient_time_;
-  // The member that forwarded the last success, if one did. The other follower may be cut off from
-  // the leader too.
-  std::optional<Peer> forwarder_;
   // A success resets the rest.
   RetryState retry_;
   Status last_error_;

@@ -80,6 +80,7 @@ void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, RequestSl
   }
   SetWriteDeadline(request->parts, shared_.clocks.GetSample(owner.group), now,
                    context_.runtime.GetBootTime(), message);
+  request->clock_id = message.clock_id();
   const bool sends_blocks = is_credited && shared_.blocks.IsActive(owner.group, now);
   request->mutation_count = shared_.builder.MoveMutations(
       request->parts, sends_blocks ? &shared_.blocks : nullptr, message);
@@ -300,6 +301,7 @@ void PendingRequests::ResendWithNewSample(Request& request, const wire::WriteRep
   context_.runtime.HitProbe("client.deadline_refused");
   for (WritePart& part : request.parts) {
     part.history.refusing_clock = ClockSample::FromReply(reply, context_.runtime.Now());
+    part.history.needs_deadline |= reply.clock_id() != request.clock_id;
     if (!part.history.unanswered) part.history.lease = nullptr;
     dispatcher_.RoutePart(std::move(part));
   }

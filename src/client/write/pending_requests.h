@@ -48,6 +48,7 @@ class PendingRequests {
     GroupCaller::Attempt attempt;
     RequestSlots::Slot slot;
     TimePoint transfer_check_time;  // TimePoint::max() once its connection was seen idle.
+    std::uint64_t clock_id = 0;     // Of its deadline.
     int mutation_count = 0;
     int wire_mutation_count = 0;             // Lower if the request has blocks.
     std::size_t expired_mutation_count = 0;  // They precede those of `parts` in the request.

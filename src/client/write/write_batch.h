@@ -31,7 +31,8 @@ struct WriteHistory {
   bool has_lost_owner = false;  // Its image entry was invalidated while it was queued.
   bool has_failed_lookup = false;
   bool needs_own_request = false;
-  bool is_bulk_miss = false;  // Was cut from a large part without a known owner.
+  bool needs_deadline = false;  // A leader has refused an attempt for lack of one.
+  bool is_bulk_miss = false;    // Was cut from a large part without a known owner.
   std::uint64_t first_send_time_us = 0;
   TimePoint attempt_expiry_time;  // From then on, no leader admits any of the attempts.
   // Of the leader that last refused the deadline. The image may not name its group.
@@ -75,7 +76,7 @@ struct WriteBatch {
   BootTime caller_deadline = BootTime::max();  // See ClientCore::Write.
   RangeErasure* erasure = nullptr;             // Set if the only mutation is of kEraseRangeKind.
   std::size_t memory_bytes = 0;
-  // No mutation may be ordered after a write that begins once the call has returned.
+  // Some mutation could overwrite a later write, so every leader must enforce the deadline.
   bool needs_deadline = false;
   TimePoint earliest_return_time;  // An unanswered attempt can be admitted until then.
 

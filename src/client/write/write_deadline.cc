@@ -20,11 +20,11 @@ void SetWriteDeadline(std::span<WritePart> parts, const ClockSample& group_sampl
       first.history.refusing_clock.clock_id != 0 ? first.history.refusing_clock : group_sample;
   bool is_required = false;
   for (WritePart& part : parts) {
-    is_required |= part.batch->needs_deadline;
+    is_required |= part.batch->needs_deadline || part.history.needs_deadline;
     part.history.attempt_expiry_time = std::max(part.history.attempt_expiry_time, expiry_time);
   }
   request.set_deadline_mode(is_required ? wire::WriteRequest::DEADLINE_REQUIRED
-                                        : wire::WriteRequest::DEADLINE_OPTIONAL);
+                                        : wire::WriteRequest::DEADLINE_REQUIRED_AFTER_ERASURE);
   if (sample.clock_id == 0) return;
   const std::chrono::milliseconds timeout(request.header().timeout_ms());
   if (!is_required && sample.EstimateRemainingTime(expiry_time, now) < timeout / 2) return;

@@ -104,7 +104,9 @@ void Writer::EvictPart(WritePart part) {
 void Writer::FinishMutation(const WritePart& part, std::uint32_t index, Status status,
                             MutationIndexes& released) {
   WriteBatch& batch = *part.batch;
-  if (batch.needs_deadline && status.code() == StatusCode::kOutcomeUnknown) {
+  // The floor of an insert's owner refuses all of its attempts.
+  if (status.code() == StatusCode::kOutcomeUnknown &&
+      (batch.needs_deadline || !part.history.is_below_floor)) {
     batch.earliest_return_time =
         std::max(batch.earliest_return_time, part.history.attempt_expiry_time);
   }

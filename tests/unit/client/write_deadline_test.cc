@@ -77,7 +77,7 @@ Duration TimeUnknownOutcome(Kind kind, std::chrono::milliseconds timeout) {
 TEST(WriteDeadlineTest, UnknownOutcomeWaitsUntilNoAttemptCanBeAdmitted) {
   EXPECT_EQ(TimeUnknownOutcome(Kind::kPut, 5s), 5s);
   EXPECT_EQ(TimeUnknownOutcome(Kind::kErase, 5s), 5s);
-  EXPECT_LT(TimeUnknownOutcome(Kind::kInsert, 5s), 2s);
+  EXPECT_EQ(TimeUnknownOutcome(Kind::kInsert, 5s), 5s);
   const Duration duration = TimeUnknownOutcome(Kind::kPut, 24h);
   EXPECT_GE(duration, 2min);
   EXPECT_LT(duration, 2min + 2s);
