@@ -201,17 +201,17 @@ TEST_F(RetentionOutageTest, ShorterPeriodIsRefusedAndChangesNothing) {
 }
 
 TEST_F(RetentionOutageTest, LongerPeriodNeedsNoFlag) {
-  ExpectAvailableRangesFollow("1y");
-  ExpectAvailableRangesFollow("1y");
-  ExpectAvailableRangesFollow("2y");
-  EXPECT_EQ(SetRetention("1y").error().code(), StatusCode::kInvalidArgument);
+  ExpectAvailableRangesFollow("365d");
+  ExpectAvailableRangesFollow("365d");
+  ExpectAvailableRangesFollow("730d");
+  EXPECT_EQ(SetRetention("365d").error().code(), StatusCode::kInvalidArgument);
   HealAndExpectRetention(17520h);
-  EXPECT_TRUE(SetRetention("1y"));
+  EXPECT_TRUE(SetRetention("365d"));
 }
 
 TEST_F(RetentionOutageTest, NoneStopsExpiryInTheAvailableRanges) {
   ExpectAvailableRangesFollow("none");
-  EXPECT_EQ(SetRetention("1y").error().code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(SetRetention("365d").error().code(), StatusCode::kInvalidArgument);
   HealAndExpectRetention(std::nullopt);
 }
 
@@ -226,23 +226,23 @@ TEST_F(RetentionOutageTest, LongerPeriodIsStillCheckedInTheAvailableRanges) {
 }
 
 TEST_F(RetentionOutageTest, ShorterPeriodWithTheFlagOverridesALongerOne) {
-  ExpectAvailableRangesFollow("1y");
+  ExpectAvailableRangesFollow("365d");
   EXPECT_EQ(SetRetention("10d", /*accepts_data_loss=*/true).error().code(),
             StatusCode::kOutcomeUnknown);
   HealAndExpectRetention(240h);
 }
 
 TEST_F(RetentionOutageTest, LongerPeriodWithTheFlagIsPublished) {
-  const Result<nlohmann::json> unconfirmed = SetRetention("1y", /*accepts_data_loss=*/true);
+  const Result<nlohmann::json> unconfirmed = SetRetention("365d", /*accepts_data_loss=*/true);
   ASSERT_FALSE(unconfirmed);
   EXPECT_THAT(unconfirmed.error().ToString(),
               AllOf(HasSubstr("outcome_unknown"), HasSubstr("groups did not answer")));
   HealAndExpectRetention(8760h);
-  EXPECT_TRUE(SetRetention("1y"));
+  EXPECT_TRUE(SetRetention("365d"));
 }
 
 TEST_F(RetentionOutageTest, ChangeSucceedsOnceTheAvailableRangesHaveAppliedIt) {
-  const Result<nlohmann::json> result = SetRetention("1y");
+  const Result<nlohmann::json> result = SetRetention("365d");
   ASSERT_EQ(GetRetention(), "8760h");
   EXPECT_KNOWN_BUG("retention-unconfirmed-in-outage", result.has_value());
 }
@@ -292,7 +292,7 @@ TEST_F(RetentionChangeTest, NodeThatIsPausedInItsSurveyDropsTheChange) {
   cluster_.machine(AddDrainedNode()).Pause();  // The survey waits for it.
   cluster_.world().ScheduleAction(200ms, [this] { cluster_.machine(0).Pause(); });
   EXPECT_EQ(SetSettingAt(0, "retention", "1d"), StatusCode::kOutcomeUnknown);
-  ASSERT_EQ(SetSettingAt(1, "retention", "2y"), StatusCode::kOk);
+  ASSERT_EQ(SetSettingAt(1, "retention", "730d"), StatusCode::kOk);
   InsertRecords(48h, 20);
   HealAndExpectRetention(17520h);
   EXPECT_EQ(CountRecords(), 20);
@@ -300,13 +300,13 @@ TEST_F(RetentionChangeTest, NodeThatIsPausedInItsSurveyDropsTheChange) {
 
 TEST_F(RetentionChangeTest, ChangeWhoseCallerHasDisconnectedIsDropped) {
   StartChangeAtCutOffNode("1d").Crash();
-  ASSERT_EQ(SetSettingAt(1, "retention", "2y"), StatusCode::kOk);
+  ASSERT_EQ(SetSettingAt(1, "retention", "730d"), StatusCode::kOk);
   HealAndExpectRetention(17520h);
 }
 
 TEST_F(RetentionChangeTest, ChangeWhoseCallerHasDisconnectedUnnoticedIsDropped) {
   StartChangeAtCutOffNode("1d").CutPower();  // Closes no connection.
-  ASSERT_EQ(SetSettingAt(1, "retention", "2y"), StatusCode::kOk);
+  ASSERT_EQ(SetSettingAt(1, "retention", "730d"), StatusCode::kOk);
   InsertRecords(48h, 20);
   ASSERT_EQ(CountRecords(), 20);
   ASSERT_TRUE(cluster_.HealAll().ok());
@@ -315,7 +315,7 @@ TEST_F(RetentionChangeTest, ChangeWhoseCallerHasDisconnectedUnnoticedIsDropped) 
 }
 
 TEST_F(RetentionChangeTest, LongerPeriodWhoseCallerHasDisconnectedUnnoticedIsDropped) {
-  for (const char* value : {"2y", "none"}) {
+  for (const char* value : {"730d", "none"}) {
     ASSERT_TRUE(SetRetention("30d"));
     StartChangeAtCutOffNode(value).CutPower();
     const std::size_t seed = cluster_.node_count() - 1;
