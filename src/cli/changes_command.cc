@@ -132,8 +132,9 @@ Status FollowChanges(ChangePrinter& printer, std::chrono::nanoseconds interval) 
       std::this_thread::sleep_for(kRetryDelay);
     } else if (code != StatusCode::kOk) {
       return end->status;
+    } else if (!end->was_resumed) {
+      std::this_thread::sleep_until(start_time + interval);
     }
-    std::this_thread::sleep_until(start_time + interval);
   }
 }
 

@@ -233,6 +233,18 @@ def test_follower_reproduces_the_range_across_a_failover_and_its_own_crash(clust
     assert len(mirror) == 599
 
 
+def test_follower_retries_a_failed_window_before_its_interval(cluster):
+    cluster.run_command("put", "key", "value")
+    for node in cluster.nodes:
+        node.pause()
+    follower = cluster.start_command("changes", "--follow", "--interval", "24h", "--timeout", "1s")
+    wait_until(lambda: "Retrying" in follower.read_log(), "a window has failed")
+    for node in cluster.nodes:
+        node.resume()
+    wait_until(lambda: '"value"' in follower.read_log(), "the next window")
+    follower.kill()
+
+
 def test_http_pages_continue_a_window_on_any_node(shared_cluster):
     records = make_records("G/", 3000, value_bytes=5000)
     import_records(shared_cluster, records)
