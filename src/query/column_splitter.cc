@@ -102,12 +102,15 @@ inline std::size_t ColumnSplitter::FindMember(std::string_view member, std::size
   return entry == member_indexes_.end() ? 0 : successor = entry->second;
 }
 
-bool ColumnSplitter::SkipMember(std::string_view name, std::string_view text, const Record& record,
+bool ColumnSplitter::SkipMember(std::string_view name, JsonValue value, const Record& record,
                                 const std::optional<DecodedKey>& key) {
-  const bool repeats_key = key ? (name == "route" && text == key->route) ||
-                                     (name == "id" && text == key->id) ||
-                                     (name == "time" && time_formatter_.IsSameTime(text, key->time))
-                               : name == "key" && text == record.key;
+  const std::string_view text = value.text;
+  const bool has_key_text =
+      key ? (name == "route" && text == key->route) || (name == "id" && text == key->id) ||
+                (name == "time" && time_formatter_.IsSameTime(text, key->time))
+          : name == "key" && text == record.key;
+  // The parts of a key are strings.
+  const bool repeats_key = has_key_text && value.type == JsonType::kString;
   if (!repeats_key) required_.AddMember(name);
   return repeats_key;
 }
@@ -124,7 +127,7 @@ bool ColumnSplitter::ParseMembers(const Record& record, const std::optional<Deco
     const std::string_view text = member.value.text;
     if (adds_layout) tags_.push_back(index);
     if (index == 0) {
-      if (selects_all_) shows_all &= SkipMember(member.name, text, record, key);
+      if (selects_all_) shows_all &= SkipMember(member.name, member.value, record, key);
       continue;
     }
     SetMemberCells(members_[index], key.has_value(), row,
@@ -148,7 +151,8 @@ bool ColumnSplitter::ParseMembers(const Record& record, const std::optional<Deco
     if (member.tag != 0) {
       SetMemberCells(members_[member.tag], key.has_value(), row, {ToCellType(member.type), text});
     } else if (selects_all_) {
-      shows_all &= SkipMember({value + member.name_offset, member.name_size}, text, record, key);
+      shows_all &= SkipMember({value + member.name_offset, member.name_size}, {member.type, text},
+                              record, key);
     }
   }
   return shows_all;

@@ -66,7 +66,7 @@ class ColumnSplitter {
   // Returns the index in `members_`, or 0.
   std::size_t FindMember(std::string_view member, std::size_t predecessor);
   // For a member without a column. Returns false if it needs one, since it does not repeat the key.
-  bool SkipMember(std::string_view name, std::string_view text, const Record& record,
+  bool SkipMember(std::string_view name, JsonValue value, const Record& record,
                   const std::optional<DecodedKey>& key);
   void SetMemberCells(const MemberColumns& member, bool has_key_parts, std::size_t row, Cell cell) {
     SetCell(member.column, row, cell);

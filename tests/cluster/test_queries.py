@@ -153,6 +153,18 @@ def test_export_of_all_columns_gives_back_the_imported_file(shared_cluster):
                                       "all", "--time-zone", "Europe/Oslo").stdout == text
 
 
+def test_export_of_all_columns_keeps_the_type_of_a_numeric_id(shared_cluster):
+    def import_and_export(line):
+        shared_cluster.run_command("import", "-", "--route-column", "route", "--time-column",
+                                   "time", "--id-column", "id", "--overwrite", input_text=line)
+        return shared_cluster.run_command("scan", "--route", "N1", "--format", "jsonl",
+                                          "--columns", "all").stdout
+
+    exported = import_and_export('{"route":"N1","time":"2027-01-08T06:00:00Z","id":42}\n')
+    assert json.loads(exported)["value.id"] == 42
+    assert import_and_export(exported) == exported
+
+
 def test_http_filters_selects_and_groups(parcels):
     assert list_objects(request_scan(parcels, columns="all")[1]) == list(map(format_cells, ROWS))
     assert request_scan(parcels, WHERE, count="true")[1]["count"] == len(MATCHES)
