@@ -67,7 +67,13 @@ NodeMonitor::Sampler::Sampler(const NodeContext& node)
           "loop_busy_ratio",
           "Utilization of the event loop's thread, or of its CPUs if that is higher.")),
       sample_time(node.runtime.Now()),
-      timer(node.runtime.ScheduleRepeating(kSamplePeriod, [this] { TakeSample(); })) {}
+      timer(node.runtime.ScheduleRepeating(kSamplePeriod, [this] { TakeSample(); })) {
+  node.membership.AddListener(guard.Wrap([this](MembershipChange change) {
+    // The listeners of the settings that arrived with the cluster id run first.
+    if (change == MembershipChange::kClusterId)
+      context.runtime.Post(guard.Wrap([this] { has_revocations = true; }));
+  }));
+}
 
 void NodeMonitor::Sampler::TakeSample() {
   const auto& nodes = context.membership.nodes();
@@ -150,6 +156,10 @@ Status NodeMonitor::CheckUpgrade(ClusterVersion required, std::string_view featu
   const Status status =
       CheckUpgradeFinalized(sampler.context.membership.version_gate().version(), required, feature);
   return status.ok() || has_joined ? status : MakeNotJoinedError();
+}
+
+Status NodeMonitor::CheckRevocationsAreCurrent() const {
+  return samplers_.front().has_revocations ? Status::Ok() : MakeNotJoinedError();
 }
 
 std::vector<prometheus::MetricFamily> NodeMonitor::CollectMetrics() const {

@@ -24,6 +24,8 @@ class NodeMonitor final : public ServiceMonitor {
   // up and has a leader.
   Status CheckReadiness() const override;
   Status CheckUpgrade(ClusterVersion required, std::string_view feature) const override;
+  // With TLS, fails until the node has joined, since it learns the revocations then.
+  Status CheckRevocationsAreCurrent() const override;
   // Each metric has the label "thread", which numbers the event loops.
   std::vector<prometheus::MetricFamily> CollectMetrics() const override;
 
@@ -52,6 +54,9 @@ class NodeMonitor final : public ServiceMonitor {
     OwnershipMonitor ownership{context};
     std::atomic<TimePoint> sample_time;
     std::atomic<bool> initialized = false;
+    std::atomic<bool> has_revocations =
+        !context.runtime.network().UsesTls() || context.membership.cluster_id() != ClusterId{};
+    CallbackGuard guard;
     std::unique_ptr<Timer> timer;
   };
 

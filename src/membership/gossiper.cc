@@ -140,6 +140,11 @@ void Gossiper::HandleRequest(const Incoming& incoming) {
   }
   reply.set_root_digest(table.root_digest());
   FinishMessage(reply);
+  // A new node thus has the revocations before it serves a request.
+  if (request.cluster_id() == 0 && reply.omits_revocations()) {
+    reply.mutable_entries()->MergeFrom(view_.Save().entries());
+    reply.clear_omits_revocations();
+  }
   transport_.Reply(incoming.reply_token, reply, {});
 }
 
@@ -159,8 +164,13 @@ Status Gossiper::MergeMessage(const wire::GossipMessage& message, NodeId sender,
                           : fmt::format("cluster {:016x}", ToInteger(view_.cluster_id())),
                       message.required_cluster_id());
   }
-  if (view_.cluster_id() != ClusterId{} ||
-      join_policy_.AllowsMessage(message, sender, called_address)) {
+  const bool has_joined = view_.cluster_id() != ClusterId{};
+  if (has_joined || join_policy_.AllowsMessage(message, sender, called_address)) {
+    if (!has_joined && message.omits_revocations()) {
+      if (message.probe()) ProbeAddress(message.address());
+      return MakeStatus(StatusCode::kUnavailable,
+                        "the new node at {} awaits the revoked certificates", self.address);
+    }
     view_.MergeMessage(message, sender);
     return Status::Ok();
   }
@@ -484,6 +494,8 @@ void Gossiper::FinishMessage(wire::GossipMessage& message) {
     message.set_required_cluster_id(ToInteger(join_policy_.required_cluster_id()));
   }
   message.set_cluster_version(ToInteger(view_.cluster_version()));
+  message.set_omits_revocations(view_.cluster_id() != ClusterId{} &&
+                                !view_.settings().revocations.empty());
   sent_messages_.Increment();
   sent_bytes_.Increment(static_cast<double>(message.ByteSizeLong()));
 }

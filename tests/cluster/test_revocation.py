@@ -176,6 +176,24 @@ def test_gateway_without_current_list_refuses_requests(start_tls_cluster, certif
         assert send_https_request(gateway, certificates["reader"], "GET", "/healthz")[0] == 200
 
 
+def test_joining_node_executes_no_request_of_a_revoked_certificate(start_tls_cluster, certificates):
+    cluster = start_tls_cluster()
+    cluster.run_command("cert", "revoke", certificates["writer"])
+    for seed in cluster.nodes:
+        seed.pause()
+    node = cluster.add_node()
+    wait_until(lambda: "listens on" in node.log_path.read_text(), "the node has started")
+    wait_until(lambda: run_rpstore("status", "--seeds", node.address, "--tls-dir",
+                                   certificates["admin"]).returncode == 0, "the node answers")
+    timer = threading.Timer(0.5, lambda: [seed.resume() for seed in cluster.nodes[:3]])
+    timer.start()
+    status, _ = send_https_request(node, certificates["writer"], "PUT", "/v1/record?key=key")
+    timer.join()
+    cluster.wait_until_healthy()
+    assert status in (403, 503) and scan_records(cluster) == []
+    assert is_refused_as_revoked(node, certificates["writer"])
+
+
 def test_revocation_reaches_nodes_of_both_releases(start_tls_cluster, certificates):
     cluster = start_tls_cluster(binary_path=get_previous_binary_path())
     restart_with_binary(cluster, cluster.nodes[:1], get_binary_path())
