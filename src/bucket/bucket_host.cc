@@ -79,9 +79,12 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
       highest_epoch = descriptor->epoch;
     }
     if (owner != nullptr) return owner;
+    // A target without a leader cannot learn that its source has aborted the handoff.
     for (BucketStateMachine* state_machine : state_machines_) {
-      if (state_machine->state().IsAnyKeyPrepared(KeyRange::ForKey(key), slots))
+      if (state_machine->state().IsAnyKeyPrepared(KeyRange::ForKey(key), slots) &&
+          state_machine->replica().GetRoute().leader != NodeId{}) {
         return state_machine;
+      }
     }
     return nullptr;
   }

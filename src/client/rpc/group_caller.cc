@@ -102,6 +102,7 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now,
   const Peer* target = nullptr;
   if (const Peer* leader = context_.view.FindLeader(group_)) {
     attempt.leader = leader->id;
+    attempt.term = context_.view.FindRoute(group_)->term;
     if (!is_direct) {
       shared_.relays.RelayFirstContact(group_, *leader, attempt.timeout);
       target = ChooseRelay();
@@ -332,6 +333,13 @@ bool GroupCaller::HasNewLeader(const Attempt& attempt) const {
   return leader != nullptr && leader->id != attempt.leader;
 }
 
+// The recipient may have been a follower, and have forwarded the request to a leader that failed.
+bool GroupCaller::WasRecipientElectedSince(const Attempt& attempt) const {
+  const GroupRoute* route = context_.view.FindRoute(group_);
+  return !attempt.is_relayed && attempt.leader != NodeId{} && route != nullptr &&
+         route->leader == attempt.target.id && route->term > attempt.term;
+}
+
 bool GroupCaller::HasLostRecipient(const Attempt& attempt) const {
   if (!attempt.is_relayed) return attempt.target.id == attempt.leader && HasNewLeader(attempt);
   const Peer* relay = shared_.relays.FindRelay(group_);
@@ -343,6 +351,11 @@ bool GroupCaller::HasLostRecipient(const Attempt& attempt) const {
 bool GroupCaller::CheckSuperseded(const Attempt& attempt, GroupId owner) {
   const TimePoint now = context_.runtime.Now();
   const bool is_stalled = now >= GetStallTime(attempt);
+  if (is_stalled && WasRecipientElectedSince(attempt) && !HasNewLeader(attempt) &&
+      TryAdmitResend(now)) {
+    context_.runtime.HitProbe("client.resent_to_elected_recipient");
+    return true;
+  }
   if (!HasLostRecipient(attempt)) {
     // An attempt that did not go to the owner's leader may have been forwarded to a failed node.
     const Peer* leader = context_.view.FindLeader(owner);

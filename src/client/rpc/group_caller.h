@@ -49,6 +49,7 @@ class GroupCaller {
   struct Attempt {
     Peer target;
     NodeId leader{};  // According to the view at `send_time`.
+    Term term{};      // Likewise.
     bool is_relayed = false;
     bool awaits_handshake = false;
     bool was_retransmitted = false;  // By TCP.
@@ -77,6 +78,12 @@ class GroupCaller {
   TimePoint retry_time() const { return retry_time_; }
   // Ok unless the latest attempt failed.
   const Status& last_error() const { return last_error_; }
+
+  // Returns whether every attempt since `time` has failed, and not for overload.
+  bool IsFailingSince(TimePoint time) const {
+    return retry_.failure_count > 0 && retry_.first_failure_time <= time &&
+           last_error_.code() != StatusCode::kOverloaded;
+  }
 
   // Returns whether this is group zero, and an attempt has recently failed because of its key.
   bool HasUnavailableKeys(TimePoint now) const { return now < unavailable_keys_until_; }
@@ -111,6 +118,7 @@ class GroupCaller {
   void RecordForwarder(const Attempt& attempt);
   const Peer* ChooseRelay();
   const Peer& ChooseMember(const RetryState& miss_failures) const;
+  bool WasRecipientElectedSince(const Attempt& attempt) const;
   bool HasLostRecipient(const Attempt& attempt) const;
   void SuspectDeposedLeader(NodeId leader);
   Duration AdjustRelayedBackoff(const Attempt& attempt, Duration delay);

@@ -14,6 +14,9 @@ constexpr std::size_t kMaxStalledRequests = 2;
 constexpr std::size_t kMaxIsolatedRequests = 128;
 // A client that has had no prompt reply for this long does not know the leader's load.
 constexpr Duration kMinIdleTime = std::chrono::seconds(1);
+// An election takes less.
+constexpr Duration kOwnerCheckDelay = std::chrono::milliseconds(750);
+constexpr Duration kOwnerCheckInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -48,8 +51,8 @@ TimePoint GroupWriter::Advance(TimePoint now) {
   while (!queue_.empty() && CanSend(now) && SendNextRequest(now)) continue;
   slot_ = nullptr;
 
-  TimePoint next_time =
-      std::min({ShedLoad(now), WatchForStall(now), requests_.GetNextExpiryTime()});
+  TimePoint next_time = std::min(
+      {ShedLoad(now), WatchForStall(now), CheckQueuedOwners(now), requests_.GetNextExpiryTime()});
   if (!queue_.empty()) {
     next_time = std::min(next_time, queue_.front().batch->deadline - min_remaining_time);
   }
@@ -302,6 +305,42 @@ TimePoint GroupWriter::WatchForStall(TimePoint now) {
   };
   if (caller_.TryStartLookup(attempt, key, handle_answer)) ++pending_callback_count_;
   return caller_.next_lookup_time();
+}
+
+TimePoint GroupWriter::CheckQueuedOwners(TimePoint now) {
+  if (group_ == GroupId{} || queue_.empty() || !caller_.IsFailingSince(now - kOwnerCheckDelay)) {
+    return TimePoint::max();
+  }
+  if (now < next_owner_check_time_) return next_owner_check_time_;
+  const std::string* key = queue_.FindLowestKey(unchecked_low_);
+  if (key == nullptr) unchecked_low_.clear();
+  if (key == nullptr || !shared_.callers.leaders.TryAdmitLookup(now)) {
+    return next_owner_check_time_ = now + kOwnerCheckDelay;
+  }
+  context_.runtime.HitProbe("client.queued_owner_checked");
+  ++pending_callback_count_;
+  shared_.callers.leaders.ResolveGroup(
+      GroupId{}, *key, /*relay=*/nullptr, /*slowdown=*/1,
+      [this, key = *key](const Result<LeaderResolver::GroupAnswer>& answer) {
+        --pending_callback_count_;
+        HandleOwnerAnswer(key, answer);
+        RequestAdvance();
+      });
+  return next_owner_check_time_ = TimePoint::max();
+}
+
+void GroupWriter::HandleOwnerAnswer(const std::string& key,
+                                    const Result<LeaderResolver::GroupAnswer>& answer) {
+  const bool was_broadcast = answer && answer->reply.header().broadcast();
+  next_owner_check_time_ =
+      context_.runtime.Now() + (was_broadcast ? context_.timeout : kOwnerCheckInterval);
+  const BucketDescriptor* bucket = context_.view.image().Find(key);
+  unchecked_low_ = bucket != nullptr ? bucket->range.high : KeyRange::ForKey(key).high;
+  if (context_.view.FindOwner(key).group == group_) return;
+  context_.runtime.HitProbe("client.queued_parts_rerouted");
+  for (PartQueue parts = std::exchange(queue_, {}); !parts.empty();) {
+    dispatcher_.RoutePart(parts.TakeFront());
+  }
 }
 
 }  // namespace rpstore::client

@@ -50,9 +50,13 @@ class GroupWriter {
   // any.
   bool RefuseParts(TimePoint limit, TimePoint now);
   bool IsOverloaded(TimePoint now) const;
-  // These two return when they must be called again.
+  // These three return when they must be called again.
   TimePoint ShedLoad(TimePoint now);
   TimePoint WatchForStall(TimePoint now);
+  // While the group fails, asks the index for the owner of one queued range after another. A node
+  // routes a request by its first key, and prefers its own replica, however outdated that is.
+  TimePoint CheckQueuedOwners(TimePoint now);
+  void HandleOwnerAnswer(const std::string& key, const Result<LeaderResolver::GroupAnswer>& answer);
 
   Context& context_;
   SharedWriteState& shared_;
@@ -73,6 +77,8 @@ class GroupWriter {
   RequestSlots::Slot slot_;
   bool awaits_slot_ = false;
   TimePoint shedding_until_;
+  TimePoint next_owner_check_time_;
+  std::string unchecked_low_;         // CheckQueuedOwners continues at this key.
   TimePoint last_doubtful_deadline_;  // Of the queued parts with `has_lost_owner`.
 };
 

@@ -31,6 +31,18 @@ class PartQueue {
     return prefix;
   }
 
+  // Returns the lowest key at or above `low`, or null.
+  const std::string* FindLowestKey(std::string_view low) const {
+    const std::string* lowest = nullptr;
+    for (const auto& [deadline, part] : parts_) {
+      for (const std::uint32_t index : part.indexes) {
+        const std::string& key = part.batch->mutations[index].key;
+        if (key >= low && (lowest == nullptr || key < *lowest)) lowest = &key;
+      }
+    }
+    return lowest;
+  }
+
   // Removes and returns the last part that `is_eligible`, and of which no attempt may have taken
   // effect.
   std::optional<WritePart> TakeLastRefusable(
