@@ -9,10 +9,12 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <chrono>
 #include <cstdio>
 #include <cstring>
 #include <limits>
 #include <optional>
+#include <thread>
 
 #include "base/error.h"
 
@@ -34,20 +36,33 @@ struct stat GetOutputAttributes() {
 }
 
 // A record lock belongs to a process, so unlike `flock` it also excludes those that have inherited
-// the same descriptor. An output that supports no locks is written without one.
+// the same descriptor. An output that supports no locks is written without one. So is one that
+// another program has locked, since that may be waiting for this one.
 class OutputLock {
  public:
-  OutputLock() { SetLock(F_WRLCK); }
+  OutputLock() {
+    for (auto lock = MakeLock(F_WRLCK); fcntl(STDOUT_FILENO, F_SETLK, &lock) != 0;
+         lock = MakeLock(F_WRLCK)) {
+      if ((errno != EAGAIN && errno != EACCES) || fcntl(STDOUT_FILENO, F_GETLK, &lock) != 0 ||
+          lock.l_start != kOffset) {
+        return;
+      }
+      std::this_thread::sleep_for(kRetryDelay);
+    }
+  }
   OutputLock(const OutputLock&) = delete;
   OutputLock& operator=(const OutputLock&) = delete;
-  ~OutputLock() { SetLock(F_UNLCK); }
+  ~OutputLock() {
+    auto lock = MakeLock(F_UNLCK);
+    fcntl(STDOUT_FILENO, F_SETLK, &lock);
+  }
 
  private:
-  static void SetLock(decltype(flock::l_type) type) {
-    struct flock lock {
-      .l_type = type, .l_whence = SEEK_SET, .l_start = std::numeric_limits<off_t>::max(), .l_len = 1
-    };
-    while (fcntl(STDOUT_FILENO, F_SETLKW, &lock) != 0 && errno == EINTR) continue;
+  static constexpr off_t kOffset = std::numeric_limits<off_t>::max();
+  static constexpr std::chrono::microseconds kRetryDelay{200};
+
+  static struct flock MakeLock(decltype(flock::l_type) type) {
+    return {.l_type = type, .l_whence = SEEK_SET, .l_start = kOffset, .l_len = 1};
   }
 };
 

@@ -57,7 +57,8 @@ class FaultProxy(ThreadingHTTPServer):
 
     None; "refuse", for status 503; "cut_request", which forwards half of the body;
     "cut_response", which forwards the request and half of the response; "corrupt", which changes
-    a byte of the request's body; "ExpiredToken" or "OperationAborted", for that error code.
+    a byte of the request's body; "ExpiredToken" or "OperationAborted", for that error code;
+    "forbid", for status 403.
     """
 
     def __init__(self, target_port: int, tls: ssl.SSLContext | None = None) -> None:
@@ -88,6 +89,9 @@ class _ProxyHandler(BaseHTTPRequestHandler):
         if fault in ("ExpiredToken", "OperationAborted"):
             content = f"<Error><Code>{fault}</Code></Error>".encode()
             self.wfile.write(b"HTTP/1.1 400 -\r\nConnection: close\r\n\r\n" + content)
+            return
+        if fault == "forbid":
+            self.send_error(403)
             return
         if fault == "corrupt" and body:
             body = bytes([body[0] ^ 1]) + body[1:]

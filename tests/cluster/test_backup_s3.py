@@ -132,6 +132,15 @@ def test_refused_read_is_no_damage(shared_cluster, proxy, error_code):
         assert result.returncode == 3 and "damaged" not in result.stdout + result.stderr
 
 
+def test_increment_follows_archived_parts(shared_cluster, proxy):
+    target = f"s3://{BUCKET}/archived"
+    shared_cluster.run_command("backup", target)
+    proxy.choose_fault = lambda method, path: (
+        "forbid" if method == "GET" and path.endswith(".rpbackup") else None)
+    result = shared_cluster.run_command("backup", target, "--incremental")
+    assert "incremental" in result.stdout and "not verified" in result.stderr
+
+
 def test_run_that_no_listing_shows_fails(shared_cluster):
     """SeaweedFS stores a backslash as a slash."""
     result = shared_cluster.run_command("backup", f"s3://{BUCKET}/back\\slash", check=False)

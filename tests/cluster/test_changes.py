@@ -1,6 +1,7 @@
 """Change windows through the command line, HTTP and Python."""
 
 import asyncio
+import fcntl
 import json
 import os
 import select
@@ -173,6 +174,15 @@ def test_appended_output_starts_a_line_after_a_partial_write(shared_cluster, tmp
     appended_text = path.read_text()[1000:]
     assert appended_text.startswith("\n")
     assert apply_changes({}, parse_lines(appended_text[1:])) == apply_changes({}, records)
+
+
+def test_output_that_the_caller_has_locked_is_written(shared_cluster, tmp_path):
+    shared_cluster.run_command("put", "U1", "value")
+    with open(tmp_path / "output", "a") as output:
+        fcntl.lockf(output, fcntl.LOCK_EX)
+        subprocess.run(shared_cluster.make_client_command(["changes", "--prefix", "U"]),
+                       stdout=output, check=True, timeout=60)
+    assert "U1" in (tmp_path / "output").read_text()
 
 
 def test_output_that_cannot_be_read_starts_a_line(shared_cluster, tmp_path):

@@ -46,8 +46,10 @@ Result<Parent> FindParent(ObjectStore& store, const Catalog& catalog, const RunO
   const std::optional<RunName> name = catalog.FindLatestRun(options.shard.index);
   if (!name) return choose_full_run("there is no earlier one");
   const Result<Lineage> lineage = catalog.ReadLineageToExtend(*name);
-  if (const Status status = lineage ? VerifyLineageSample(store, *lineage) : lineage.error();
-      !status.ok()) {
+  const Status status = lineage ? VerifyLineageSample(store, *lineage) : lineage.error();
+  if (lineage && status.code() == StatusCode::kPermissionDenied) {
+    options.report_note("Some earlier parts are not verified: " + status.message());
+  } else if (!status.ok()) {
     if (status.code() != StatusCode::kInvalidArgument) return MakeError(status);
     return choose_full_run("an earlier one is damaged: " + status.message());
   }

@@ -229,6 +229,7 @@ Status VerifyLineageSample(ObjectStore& store, const Lineage& lineage, std::uint
   for (const Run& run : lineage) total_bytes += run.CountBytes();
   const std::uint64_t share_count = std::clamp<std::uint64_t>(
       kLineageSampleCount * sample_bytes / total_bytes, 1, kLineageSampleCount);
+  Status refusal;
   for (std::size_t run_index = 0; run_index < lineage.size(); ++run_index) {
     const Run& run = lineage[run_index];
     const std::uint64_t chunk_count = run.manifest.chunks_size();
@@ -237,11 +238,16 @@ Status VerifyLineageSample(ObjectStore& store, const Lineage& lineage, std::uint
       const int first_index = static_cast<int>(share * chunk_count / kLineageSampleCount);
       const int end_index = static_cast<int>((share + 1) * chunk_count / kLineageSampleCount);
       if (first_index == end_index) continue;
-      RP_RETURN_IF_ERROR(VerifyRun(
-          store, run, {run.GetChunkRange(first_index).low, run.GetChunkRange(end_index - 1).high}));
+      Status status = VerifyRun(
+          store, run, {run.GetChunkRange(first_index).low, run.GetChunkRange(end_index - 1).high});
+      if (status.code() == StatusCode::kPermissionDenied) {
+        refusal = std::move(status);
+        break;
+      }
+      RP_RETURN_IF_ERROR(status);
     }
   }
-  return Status::Ok();
+  return refusal;
 }
 
 }  // namespace rpstore::chain

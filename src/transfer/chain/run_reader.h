@@ -107,7 +107,8 @@ class LineageReader {
 // Checks the checksum of every chunk of `run` that overlaps `range`.
 Status VerifyRun(ObjectStore& store, const Run& run, const KeyRange& range);
 // Verifies all of a lineage of up to `sample_bytes`. Of a larger one it verifies about that much,
-// but at least one of kLineageSampleCount shares, which rotates as the lineage grows.
+// but at least one of kLineageSampleCount shares, which rotates as the lineage grows. A run whose
+// parts the store refuses, as when it has archived them, gives kPermissionDenied after the others.
 inline constexpr std::uint64_t kLineageSampleCount = 24;
 Status VerifyLineageSample(ObjectStore& store, const Lineage& lineage,
                            std::uint64_t sample_bytes = std::uint64_t{256} << 20);
