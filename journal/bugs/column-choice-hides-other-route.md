@@ -6,7 +6,7 @@
 
 **Cause.** The ticked columns outlived their route, and were requested as a projection, in which `key` and `value` mean something else.
 
-**Fix.** The page always requests all columns and selects among them itself. Another route or prefix starts with all ticked.
+**Fix.** The page requests all columns and selects among them itself, [if it can](dashboard-link-loses-columns.md). Another route or prefix starts with all ticked.
 
 **Cost.** A link with few columns transfers all.
 

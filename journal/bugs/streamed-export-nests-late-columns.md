@@ -6,10 +6,9 @@
 
 **Cause.** The columns were fixed when the output began. A later record went whole into the column `value`, which the import stored as one more member.
 
-**Fix.** JSON Lines has no header, so its columns are no longer fixed. The import recognizes such a CSV row (`src/transfer/exported_row.cc`), and stores the cell as the value: either the file has the
-empty `key` and the `value` of a streamed export and no other cell is filled, or the cell is a JSON object that repeats the row's other cells. Any other column `value` stays a member.
+**Fix.** JSON Lines has no header, so its columns are no longer fixed. The import recognizes such a CSV row (`src/transfer/exported_row.cc`), and stores the cell as the value if [only an export](ordinary-row-taken-for-export.md) looks so.
 
-One case stays nested, since a user's row looks the same: a record all of whose members are beyond the 256th, in a result that did not stream as CSV.
+One case stays nested, since a user's row looks the same: a record with a member beyond the 256th in JSON Lines.
 
 **Cost.** Repeating an import of such a file that 0.7.0 made reports conflicts.
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "query/naming.h"
+#include "query/table_query.h"
 #include "transfer/record_output.h"
 
 namespace rpstore {
@@ -12,6 +13,12 @@ namespace {
 constexpr std::size_t kKeyPartCount = 3;
 
 bool IsEmptyCell(const query::JsonMember& cell) { return cell.value.text.empty(); }
+
+// Six decimals and an offset, as in "2027-01-08T06:00:00.000000+01:00".
+bool HasExportedTimeForm(std::string_view time) {
+  return time.size() == 32 && time[10] == 'T' && time[19] == '.' &&
+         (time[26] == '+' || time[26] == '-');
+}
 
 // Returns the member that an export shows in the column `name`.
 std::string GetShownMember(std::string_view name) {
@@ -30,16 +37,18 @@ void ExportedRowDecoder::RestoreValue(std::string& row) {
   if (row.find(R"(,"value)") == std::string::npos || !row_reader_.ReadObject(row)) return;
   const std::span<const query::JsonMember> cells = row_reader_.members();
   if (cells.size() <= kKeyPartCount || cells[0].name != "route" || cells[1].name != "time" ||
-      cells[2].name != "id") {
+      cells[2].name != "id" || !HasExportedTimeForm(cells[1].value.text)) {
     return;
   }
   std::span<const query::JsonMember> members = cells.subspan(kKeyPartCount);
   const query::JsonMember& last = members.back();
   const bool has_value = last.name == "value" && last.value.type == query::JsonType::kString;
   // A result that streams has the columns key and value for the records that may follow.
-  const bool is_streamed = has_value && members[0].name == "key" && IsEmptyCell(members[0]);
+  const bool is_streamed =
+      has_value && members.size() > 2 && members[0].name == "key" && IsEmptyCell(members[0]);
   if (is_streamed) members = members.subspan(1, members.size() - 2);
-  if (has_value && !IsEmptyCell(last) &&
+  const bool may_overflow = is_streamed || members.size() > query::kMaxDiscoveredMembers;
+  if (has_value && may_overflow && !IsEmptyCell(last) &&
       ((is_streamed && std::ranges::all_of(members, IsEmptyCell)) || DoesValueRepeatCells())) {
     row = std::string(last.value.text);
     return;

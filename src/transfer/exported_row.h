@@ -13,9 +13,9 @@ bool MapsExportedRows(const ColumnMapping& mapping);
 // Reverses what `--columns all` does to the members that cannot have a column of their own name.
 class ExportedRowDecoder {
  public:
-  // `row` is a JSON object. If it starts with route, time and id, this replaces it by the whole
-  // value that its column `value` holds, or else renames each column `value.NAME` to NAME. Any
-  // other row is not changed.
+  // `row` is a JSON object. If it starts with route, time and id as an export writes them, this
+  // replaces it by the whole value that its column `value` holds, or else renames each column
+  // `value.NAME` to NAME. Any other row is not changed.
   void RestoreValue(std::string& row);
 
  private:

@@ -447,7 +447,7 @@ def test_live_view_equals_a_scan_after_random_writes(shared_cluster, browser):
         const { LiveRoute } = await import("./live_route.js");
         window.live = new LiveRoute(
           { route: "mirror", since: "2027-01-08", time_zone: "Asia/Tokyo" },
-          ["event=lost"]);""")
+          ["event=lost"], []);""")
     for _ in range(10):
         assert browser.execute_script("""
             while (!(await live.readPage()).isComplete);
@@ -544,6 +544,17 @@ def test_unticked_column_hides_no_other_member(shared_cluster, browser):
     assert list_properties(browser, "#column-choices :not(:checked)[value]", "value") == ["grams"]
     submit_query(browser, route="unticked")
     wait_for_text(browser, "records", "wet")
+
+
+def test_link_shows_columns_that_all_lacks_or_exceeds(shared_cluster, browser):
+    import_records(shared_cluster, [
+        make_scan("many", 0, **{f"m{index}": f"cell{index}" for index in range(300)}),
+        *(make_scan("heavy", second, depot="Oslo", note="x" * 10**6) for second in range(40))])
+    for live in "", "&live=true&since=2027-01-08":
+        open_query(browser, shared_cluster, f"route=many&column=m299{live}", "1 record")
+        assert list_cells(browser, 0) == ["cell299"]
+    open_query(browser, shared_cluster, "route=heavy&column=depot", "40 records")
+    assert list_cells(browser, 0) == ["Oslo"] * 40
 
 
 def test_heat_map_marks_groups_whose_nodes_have_no_lease(shared_cluster, browser):

@@ -30,9 +30,11 @@ function findPartitionPoint(items, isBefore) {
 export class LiveRoute {
   columns = [];
   rows = []; // In key order. Each also has `keyTime`, and `arrivalTime` unless the first window had it.
+  isProjected = false; // Some rows lack the columns that are not among `columnNames`.
   readTime = null; // The copy has every write that was acknowledged before it.
   #selection;
   #where;
+  #columnNames;
   #signal;
   #cursor = "";
   #windowStartTime = null;
@@ -40,8 +42,8 @@ export class LiveRoute {
   #keptRowCount = 0; // When rows were last dropped.
 
   // `selection` has `route`, `since`, `until` and `time_zone`. Its times must be absolute.
-  constructor(selection, where, signal) {
-    [this.#selection, this.#where, this.#signal] = [selection, where, signal];
+  constructor(selection, where, columnNames, signal) {
+    [this.#selection, this.#where, this.#columnNames, this.#signal] = [selection, where, columnNames, signal];
   }
 
   get hasDroppedRows() {
@@ -103,7 +105,8 @@ export class LiveRoute {
     const { route, time_zone } = this.#selection;
     const pages = await fetchPages(
       { from: `${route}/${first}/`, to: `${route}/${last}0`, require_time: true, time_zone, where: this.#where },
-      this.#signal);
+      this.#columnNames, this.#signal);
+    this.isProjected ||= pages.some((page) => page.isProjected);
     this.columns = [...new Set([...this.columns, ...pages.flatMap((page) => (page.rows.length ? page.columns : []))])];
     const receivedRows = pages.flatMap((page) => {
       const indexes = this.columns.map((name) => page.columns.indexOf(name));

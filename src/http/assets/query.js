@@ -21,7 +21,7 @@ const form = getElement("query");
 // Cancels the latest query. A browser has only six connections to a server.
 let queryController = new AbortController();
 let submittedSearch = null;
-// Of the latest query: `query`, and once it has them `showResult` and `drawChart`.
+// Of the latest query: `query`, and once it has them `result`, `showResult` and `drawChart`.
 let current = {};
 
 function describeCount(count, query, description) {
@@ -63,7 +63,7 @@ const pinRange = ({ from, from_base64, to, to_base64 }) => ({ from, from_base64,
 // A mistyped column matches nothing. Returns a sentence that names it, or "".
 async function describeAbsentColumns(range, where, signal) {
   const names = where.flatMap((text) => text.match(/^\s*(?:value\.)?([^"=!<>]+?)\s*[=!<>]/)?.[1] ?? []);
-  const sample = names.length && await fetchRows({ ...range, limit: SAMPLE_ROWS }, signal).catch(() => null);
+  const sample = names.length && await fetchRows({ ...range, limit: SAMPLE_ROWS }, [], signal).catch(() => null);
   if (!sample?.count) return "";
   const knownNames = ["key", "value", ...sample.columns.map((name) => name.replace(/^value\./, ""))];
   const name = names.find((name) => !knownNames.includes(name));
@@ -93,13 +93,13 @@ async function searchOnce(query, onResolved, showStatus, signal) {
   const require_time = Boolean(since || until || (reverse && limit));
   const readTime = new Date();
   const result = await fetchRows({ route, prefix, since, until, time_zone, where, limit, reverse, require_time },
-    signal);
+    query.column, signal);
   signal.throwIfAborted();
   const timeIndex = result.columns.indexOf("time");
   if (needsSorting) result.rows = sortNewestFirst(result.rows, timeIndex);
   else if (reverse) result.rows.sort((a, b) => !a.cells[timeIndex] - !b.cells[timeIndex]);
   const times = onResolved(result);
-  current.showResult = () => showRows(result, query, Object.values(times));
+  Object.assign(current, { result, showResult: () => showRows(result, query, Object.values(times)) });
   const description = current.showResult()(result.description ?? "");
   setMessage("read-time", `Read at ${formatDate(readTime, time_zone)}.`, false);
 
@@ -126,7 +126,8 @@ async function followRoute(query, onResolved, showStatus, signal) {
   const range = await fetchBody("json", "v1/records", { route, since: query.since, until, time_zone, where, limit: "0" }, { signal });
   signal.throwIfAborted();
   const times = onResolved(range);
-  const createCopy = () => new LiveRoute({ route, time_zone, ...times }, where, signal);
+  const columnNames = query.column;
+  const createCopy = () => (current.result = new LiveRoute({ route, time_zone, ...times }, where, columnNames, signal));
   let copy = createCopy();
   let live = { rows: [] }; // What `copy` had when its latest window was complete.
   let absentColumnsText = "";
@@ -183,7 +184,7 @@ async function followRoute(query, onResolved, showStatus, signal) {
 // With `pinsUrl`, the URL gets the resolved times, since "06:00" means another day tomorrow.
 async function runQuery(query, pinsUrl = false) {
   const signal = clearResult();
-  current = { query };
+  current = { query, beganWithSelection: query.column.length > 0 };
   const showStatus = (text, failed = false) => !signal.aborted && setMessage("query-status", text, failed);
   const onResolved = ({ description }) => {
     const times = getResolvedTimes(description);
@@ -207,7 +208,10 @@ function loadQueryFromUrl() {
 
 function selectColumns(column) {
   updateQuery({ column });
-  current.showResult();
+  const { query, result, showResult } = current;
+  // A live view would go on reading only the columns that it began with.
+  if (result.isProjected || (query.live && current.beganWithSelection)) runQuery(query);
+  else showResult();
 }
 
 export function startQueryForm() {

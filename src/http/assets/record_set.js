@@ -3,27 +3,33 @@
 
 import { fetchBody } from "./page.js";
 
-// Returns the API's result with such rows, and with all columns: `key` and `value` then show only
-// what the others do not, and a column that is not ticked can still be offered.
-export async function fetchRows(parameters, signal) {
-  const result = await fetchBody("json", "v1/records", { ...parameters, columns: "all", cells: "text" }, { signal });
+const isSizeError = (error) => error.message.includes("the result exceeds");
+
+// Returns the API's result with such rows. It has all columns, so that one which is not ticked can
+// be offered. Only if they are too large, or lack one of `columnNames`, it `isProjected` to those.
+export async function fetchRows(parameters, columnNames, signal) {
+  const fetchColumns = (columns) => fetchBody("json", "v1/records", { ...parameters, columns, cells: "text" }, { signal });
+  let result = await fetchColumns("all")
+    .catch((error) => (columnNames.length && isSizeError(error) ? null : Promise.reject(error)));
+  const isProjected = !result || (result.count > 0 && columnNames.some((name) => !result.columns.includes(name)));
+  if (isProjected) result = await fetchColumns([...new Set([...columnNames, "time"])].map((name) => JSON.stringify(name)).join(","));
   const rows = result.rows.map((cells) => ({ cells }));
   for (const { row, column, value_base64 } of result.binary_cells ?? []) {
     (rows[row].binaryCells ??= new Map()).set(column, value_base64);
   }
-  return { ...result, rows };
+  return { ...result, rows, isProjected };
 }
 
 const FIRST_PAGE_ROWS = 1024;
 
 // Returns the results that together have the rows of `parameters`: one, unless that is too large.
-export async function fetchPages(parameters, signal) {
+export async function fetchPages(parameters, columnNames, signal) {
   const pages = [];
   for (let limit; parameters;) {
     try {
-      pages.push(await fetchRows({ ...parameters, limit }, signal));
+      pages.push(await fetchRows({ ...parameters, limit }, columnNames, signal));
     } catch (error) {
-      if (!error.message.includes("the result exceeds") || limit === 1) throw error;
+      if (!isSizeError(error) || limit === 1) throw error;
       limit = limit ? limit / 4 : FIRST_PAGE_ROWS;
       continue;
     }

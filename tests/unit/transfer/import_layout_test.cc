@@ -131,26 +131,37 @@ TEST(ImportLayoutTest, NumberWithAnExponentIsNoFormula) {
 
 std::string ImportExportedRow(const std::string& names, const std::string& cells) {
   const Preview preview = PreviewText(
-      "route,time,id," + names + "\nR1,2027-01-08T06:00Z,P1," + cells + "\n", kScanOptions);
+      "route,time,id," + names + "\nR1,2027-01-08T06:00:00.000000+00:00,P1," + cells + "\n",
+      kScanOptions);
   return preview.records.empty() ? preview.error : preview.records[0].second;
 }
 
 TEST(ImportLayoutTest, ExportedColumnsBecomeTheirMembers) {
-  const std::string key_members = R"({"route":"R1","time":"2027-01-08T06:00Z","id":"P1",)";
+  const std::string key_members =
+      R"({"route":"R1","time":"2027-01-08T06:00:00.000000+00:00","id":"P1",)";
   EXPECT_EQ(ImportExportedRow("value.time,value.value,value.x", "5,6,7"),
             R"({"route":"R1","id":"P1","time":"5","value":"6","value.x":"7"})");
   EXPECT_EQ(ImportExportedRow("key,depot,value", ",Oslo,"), key_members + R"("depot":"Oslo"})");
   EXPECT_EQ(ImportExportedRow("key,depot,value", ",,text"), "text");
-  EXPECT_EQ(ImportExportedRow("grams,value", R"(5,"{""grams"":5,""late"":1}")"),
+  EXPECT_EQ(ImportExportedRow("key,grams,value", R"(,5,"{""grams"":5,""late"":1}")"),
             R"({"grams":5,"late":1})");
   EXPECT_THAT(
       PreviewText(key_members + R"("value.id": 7})", {.mapping = kScanOptions.mapping}).records,
-      ElementsAre(Pair(testing::_, R"({"route":"R1","time":"2027-01-08T06:00Z","id":7})")));
+      ElementsAre(
+          Pair(testing::_, R"({"route":"R1","time":"2027-01-08T06:00:00.000000+00:00","id":7})")));
+}
+
+TEST(ImportLayoutTest, RowWithAnotherFormOfTimeIsNoExport) {
+  const std::string line = R"({"route":"R1","time":"2027-01-08T06:00Z","id":"P1","value.id":7})";
+  EXPECT_THAT(PreviewText(line, {.mapping = kScanOptions.mapping}).records,
+              ElementsAre(Pair(testing::_, line)));
 }
 
 TEST(ImportLayoutTest, OtherColumnNamedValueStaysAMember) {
   for (const auto& [names, cells] : {std::pair("value", R"("{""grams"":5}")"),
                                      {"grams,value", R"(6,"{""grams"":5}")"},
+                                     {"grams,value", R"(5,"{""grams"":5}")"},
+                                     {"key,value", ",22"},
                                      {"key,grams,value", ",6,text"},
                                      {"value.value,value", "1,text"}}) {
     EXPECT_THAT(ImportExportedRow(names, cells),
