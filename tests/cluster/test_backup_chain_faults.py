@@ -111,7 +111,7 @@ def revert_all_disks_after_a_backup(cluster, target, tmp_path, reverted_puts=())
         node.start()
     cluster.wait_until_healthy()
     for key, value in reverted_puts:
-        cluster.run_command("put", key, value)
+        cluster.run_command(*(["erase", key] if value is None else ["put", key, value]))
     cluster.run_command("backup", target, "--incremental")
     for node in cluster.nodes:
         node.stop()
@@ -181,6 +181,23 @@ def test_chain_keeps_the_writes_that_a_reversion_lost(cluster, tmp_path, has_clo
     cluster.run_command("restore", target, "--lost-records", "restore", "--overwrite")
     assert {record["key"]: record["value"] for record in scan_records(cluster)} == lost | {
         "R1/rewritten": "new", "R1/unchanged": "old"}
+
+
+def test_chain_keeps_an_erasure_that_a_reversion_lost(cluster, tmp_path):
+    target = tmp_path / "chain"
+    cluster.run_command("put", "R1/erased", "old")
+    cluster.run_command("backup", target, "--incremental")
+    revert_all_disks_after_a_backup(cluster, target, tmp_path, [("R1/erased", None)])
+    state = scan_records(cluster)
+    for _ in range(2):
+        cluster.run_command("backup", target, "--incremental")
+        write_and_erase_keys_beside(cluster, [{"key": "R1/a"}, {"key": "R1/z"}])
+    erase_all(cluster)
+    assert cluster.run_command("restore", target, check=False).returncode == 1
+    cluster.run_command("restore", target, "--lost-records", "restore")
+    assert scan_records(cluster) == []
+    cluster.run_command("restore", target, "--lost-records", "skip")
+    assert scan_records(cluster) == state != []
 
 
 def write_and_erase_keys_beside(cluster, records):

@@ -120,6 +120,9 @@ class PointRestore::TaskRun {
       if (record_ == nullptr) break;
       if (reader_.is_record_lost() && options_.lost_record_policy == LostRecordPolicy::kSkip) {
         record_ = reader_.surviving_record();
+      } else if (reader_.is_record_revived() &&
+                 options_.lost_record_policy == LostRecordPolicy::kRestore) {
+        record_ = nullptr;
       }
     } while (record_ == nullptr || !restore_.IsSelected(record_->key));
     if (++read_count_ % kProgressIntervalRecords == 0) report_interval_();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "base/checksum.h"
 #include "base/error.h"
@@ -195,15 +196,16 @@ void LineageReader::ReplayKey() {
 void LineageReader::ApplyRecord(const RunReader& reader, const RemovedInterval* removal) {
   const Entry& record = reader.record();
   // A hull repeats the surviving value, which is then no new write.
-  const bool is_survivor =
-      record_ != nullptr && removal != nullptr && record.value != record_->value &&
-      !removal->erased_slots.Contains(record.key) &&
+  const bool is_old =
+      removal != nullptr && !removal->erased_slots.Contains(record.key) &&
       (removal->lost_slots.Contains(record.key)
            ? reader.IsRecordUnchanged()
            : surviving_record_ != nullptr && record.value == surviving_record_->value);
-  is_lost_ = is_survivor;
-  surviving_record_ = is_survivor ? &record : nullptr;
-  if (!is_survivor) record_ = &record;
+  // The key's first record has no `removal`, so here a null `record_` has been erased.
+  is_revived_ = is_old && (record_ == nullptr || is_revived_);
+  is_lost_ = is_revived_ || (is_old && record.value != record_->value);
+  surviving_record_ = is_lost_ ? &record : nullptr;
+  if (!is_lost_ || is_revived_) record_ = &record;
 }
 
 void LineageReader::ApplyAbsence(std::string_view key, const RemovedInterval& removal) {
@@ -213,6 +215,7 @@ void LineageReader::ApplyAbsence(std::string_view key, const RemovedInterval& re
       (was_present || removal.erased_slots.Contains(key))) {
     record_ = nullptr;
   }
+  if (std::exchange(is_revived_, false)) record_ = nullptr;
   is_lost_ = true;
   surviving_record_ = nullptr;
 }

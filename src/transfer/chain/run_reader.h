@@ -80,6 +80,8 @@ class LineageReader {
   bool is_record_lost() const { return is_lost_; }
   // Set if the cluster had another, probably older value for that lost record.
   const Entry* surviving_record() const { return surviving_record_; }
+  // Whether the lost write was an erasure, so that the returned record is the surviving one.
+  bool is_record_revived() const { return is_revived_; }
 
  private:
   bool IsAfter(std::size_t left_run, std::size_t right_run) const;
@@ -102,6 +104,7 @@ class LineageReader {
   const Entry* record_ = nullptr;
   const Entry* surviving_record_ = nullptr;
   bool is_lost_ = false;
+  bool is_revived_ = false;
 };
 
 // Checks the checksum of every chunk of `run` that overlaps `range`.
