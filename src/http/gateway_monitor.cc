@@ -78,10 +78,7 @@ Status GatewayMonitor::ProbeCluster() {
     revocation_digest_ = GetStringMember(reply, "revocation_digest");
   }
   PingNextContacts(reply);
-  // Compatibility with 0.6.0: its nodes report no cluster version.
-  const std::string name = GetStringMember(reply, "cluster_version");
-  const ClusterVersion version =
-      name.empty() ? ClusterVersion::kRelease06 : ParseClusterVersionName(name);
+  const ClusterVersion version = ParseClusterVersionName(GetStringMember(reply, "cluster_version"));
   const std::lock_guard lock(mutex_);
   revocation_expiry_time_ = start_time + kRevocationListLifetime;
   cluster_version_ = std::max(cluster_version_.value_or(version), version);

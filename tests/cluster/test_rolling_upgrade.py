@@ -86,8 +86,11 @@ def upgrade_under_load(old, new, batches):
     require_finalized(new)
 
 
-def test_upgrade_of_one_node_at_a_time_fails_no_request(start_old_cluster):
-    old, new = start_old_cluster(4, init_options=SCATTER_OPTIONS)
+def test_upgrade_of_one_node_at_a_time_fails_no_request(start_old_cluster, tmp_path):
+    certificates = issue_certificates(tmp_path / "tls", ["node", "admin"])
+    old, new = start_old_cluster(4, init_options=SCATTER_OPTIONS,
+                                 server_options=["--tls-dir", certificates["node"]],
+                                 client_options=["--tls-dir", certificates["admin"]])
     upgrade_under_load(old, new, [[node] for node in old.nodes])
 
 
@@ -391,6 +394,23 @@ def test_features_of_the_previous_release_stay_enabled(start_old_cluster):
         assert status["cluster_version"] == "0.7" and "seeds" in status
         assert not new.run_command("copies", "list", "--seeds", seed.address).stderr
         new.run_command("compact", "--all", "--seeds", seed.address)
+
+
+def test_programs_of_both_releases_continue_one_cursor(start_old_cluster, tmp_path):
+    old, new = start_old_cluster(3)
+
+    def require_only_new_change(view, key):
+        view.run_command("put", key, "value")
+        output = view.run_command("changes", "--cursor-file", tmp_path / "cursor").stdout
+        assert [json.loads(line)["key"] for line in output.splitlines()] == [key]
+
+    require_only_new_change(old, "before")
+    for node, view in zip(old.nodes, [new, old, new]):
+        restart_with_binary(old, [node], new.binary_path)
+        require_only_new_change(view, f"during{node.index}")
+    new.run_command("upgrade", "finalize")
+    for index, view in enumerate([old, new, old]):
+        require_only_new_change(view, f"after{index}")
 
 
 def test_http_deadline_can_be_retried_on_a_node_that_has_not_joined(start_cluster):

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/upgrade.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::client {
@@ -41,11 +40,7 @@ void WindowState::FillRequest(TimePoint now, wire::WindowRequest& request) const
 }
 
 Status WindowState::AddPiece(const wire::ScanPiece& piece) {
-  // Compatibility with 0.6.0: it answers as to an ordinary scan.
-  if (!piece.has_window()) {
-    return CheckUpgradeFinalized(ClusterVersion::kRelease06, ClusterVersion::kRelease07,
-                                 "reading changes");
-  }
+  if (!piece.has_window()) return {StatusCode::kCorruption, "the reply has no window"};
   const wire::WindowPiece& window = piece.window();
   const ClusterId cluster_id{window.cluster_id()};
   if (cursor_.cluster_id != ClusterId{} && cursor_.cluster_id != cluster_id) {

@@ -64,7 +64,7 @@ TEST_F(RelayChoiceTest, HomeNodeOutlastsHedgesAndNewRouteTables) {
 TEST_F(RelayChoiceTest, OtherLoopsOfAFailedProcessAreAvoided) {
   std::vector<Peer> loops = {{NodeId{1}, "healthy:7000"}};
   for (std::uint64_t loop = 1; loop <= 15; ++loop) {
-    loops.push_back({NodeId{1 + loop}, fmt::format("paused:7000/{}", loop)});
+    loops.push_back({NodeId{1 + loop}, "paused:7000/" + std::to_string(loop)});
   }
   context_.view.SampleContacts(loops);
   const Peer failed{NodeId{100}, "paused:7000"};
