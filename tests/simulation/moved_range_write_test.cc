@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/error.h"
 #include "simulation/harness/sim_cluster.h"
 
 namespace rpstore {
@@ -13,12 +12,17 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = Mutation::Kind;
 
-// `source_` owns all keys, and shares no node with `target_`.
+// One group, which shares no node with `target_`, owns more buckets than an IAM names.
 class MovedRangeWriteTest : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_TRUE(cluster_.Initialize().ok());
     world_.RunFor(30s);
+    for (const char bound : std::string_view("bcdefghijklm")) {
+      ASSERT_TRUE(AwaitResult<Status>(world_, [&](auto done) {
+                    cluster_.FindLeader("a")->SplitAt({bound}, done);
+                  }).ok());
+    }
     for (const char* key : {"a", "z"}) ASSERT_TRUE(client_.Put(key, "old").ok());
     source_nodes_ = cluster_.FindReplicaNodes("a");
     for (const auto& [group, route] : cluster_.node(0)->context().membership.groups()) {
@@ -34,8 +38,6 @@ class MovedRangeWriteTest : public testing::Test {
   std::size_t GetIndex(NodeId node) const { return cluster_.FindNodeIndex(node).value(); }
 
   Status HandOffUpperKeys() {
-    RP_RETURN_IF_ERROR(AwaitResult<Status>(
-        world_, [&](auto done) { cluster_.FindLeader("a")->SplitAt("m", done); }));
     return AwaitResult<Status>(world_, [&](auto done) {
       cluster_.FindLeader("a")->HandOff({"m", GetEndKey()}, target_, done);
     });
