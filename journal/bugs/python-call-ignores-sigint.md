@@ -13,4 +13,6 @@ on another thread, and its next write first waits for it: a program that bounds 
 
 gRPC's Python client had the same fault, and now [bounds its waits](https://github.com/grpc/grpc/pull/19481) so that signal handlers can run.
 
+**Cost:** In six alternating runs on an overloaded machine, the fastest tenth of `get` calls took 0.14 to 0.21 ms against 0.13 to 0.19 ms, and the best of seven queries of 500,000 records 27 to 42 ms against 24 to 39 ms.
+
 **Test:** `test_sigint_ends_a_program_whose_call_waits`, `test_interrupted_write_precedes_the_next_one`.

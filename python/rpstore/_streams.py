@@ -6,6 +6,7 @@ it again, and after an interrupted wait they continue.
 
 import asyncio
 import contextlib
+import operator
 import threading
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
@@ -45,12 +46,13 @@ class RecordStream(_StreamPosition, Iterator[Record]):
         self._page_lock = threading.Lock()
 
     def __next__(self) -> Record:
-        for record in self._records:
-            return record
-        with self._page_lock:
-            while (next_record := next(self._records, None)) is None:
-                self._load_page()
-            return next_record
+        while True:
+            # Unlike after a call of next(), no signal handler runs before the return.
+            for record in self._records:
+                return record
+            with self._page_lock:
+                if operator.length_hint(self._records) == 0:
+                    self._load_page()
 
     def close(self) -> None:
         with self._page_lock:

@@ -2,9 +2,11 @@
 
 import asyncio
 import gc
+import itertools
 import signal
+import sys
 import threading
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 
 import pytest
 
@@ -72,6 +74,27 @@ def test_interrupted_stream_continues(rpstore, records):
         with pause_nodes(records), expect_alarm():
             next(stream)
         assert len(dict(stream)) == RECORD_COUNT
+
+
+def test_stream_loses_no_record_wherever_a_signal_handler_raises(rpstore, records):
+    """A handler runs after a call of a built-in function, which is when the profiler does."""
+    def raise_alarm(frame, event, _):
+        if event == "c_return" and frame.f_code.co_filename.endswith("_streams.py"):
+            if next(call_numbers) == interrupted_number:
+                raise AlarmError
+
+    with rpstore.Client(records.seeds, timeout=600) as client:
+        expected = client.scan(prefix="R1/", limit=2)
+        for interrupted_number in range(10):
+            call_numbers = itertools.count()
+            stream, actual = client.scan_stream(prefix="R1/", limit=2), []
+            sys.setprofile(raise_alarm)
+            try:
+                with suppress(AlarmError):
+                    actual.extend(stream)
+            finally:
+                sys.setprofile(None)
+            assert actual + list(stream) == expected
 
 
 def test_asyncio_stream_continues_after_cancelled_waits(rpstore, records):
