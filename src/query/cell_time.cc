@@ -13,6 +13,8 @@ namespace chrono = std::chrono;
 
 constexpr chrono::microseconds kTick{1};
 constexpr std::string_view kZeroTime = "0000-00-00T00:00:00.000000";
+constexpr std::size_t kYearBytes = 4;
+constexpr std::size_t kBasicDateBytes = std::string_view("00000000").size();
 constexpr std::size_t kDateBytes = std::string_view("0000-00-00").size();
 constexpr std::size_t kMinuteBytes = std::string_view("0000-00-00T00:00").size();
 constexpr std::size_t kSecondsBytes = std::string_view("00.000000").size();
@@ -74,21 +76,26 @@ std::optional<chrono::minutes> ConsumeUtcOffset(std::string_view& text) {
 
 std::optional<IsoTime> ParseIsoTime(std::string_view text) {
   std::string local_text(absl::StripAsciiWhitespace({text.data(), text.size()}));
-  if (local_text.size() > kDateBytes && local_text[kDateBytes] == ' ') local_text[kDateBytes] = 'T';
+  // This also excludes the "infinite-future" of Abseil.
+  const std::size_t digit_count =
+      std::ranges::find_if_not(local_text, absl::ascii_isdigit) - local_text.begin();
+  const bool is_basic = digit_count == kBasicDateBytes;
+  if (!is_basic && digit_count != kYearBytes) return std::nullopt;
+  const std::size_t date_bytes = is_basic ? kBasicDateBytes : kDateBytes;
+  if (local_text.size() > date_bytes && local_text[date_bytes] == ' ') local_text[date_bytes] = 'T';
+  std::ranges::replace(local_text, ',', '.');
   const std::size_t offset_start =
-      std::min(local_text.find_first_of("ZzU+-", kDateBytes), local_text.size());
+      std::min(local_text.find_first_of("ZzU+-", date_bytes), local_text.size());
   const std::string offset_text = local_text.substr(offset_start);
   local_text.resize(offset_start);
+  const std::string date_format = is_basic ? "%E4Y%m%d" : "%E4Y-%m-%d";
   absl::Time local_time;
-  const auto matches_format = [&](const char* format) {
-    return absl::ParseTime(format, local_text, &local_time, nullptr);
+  const auto matches_format = [&](const char* time_format) {
+    return absl::ParseTime(date_format + time_format, local_text, &local_time, nullptr);
   };
-  constexpr std::array kFormats = {"%E4Y-%m-%d%ET%H:%M:%E*S", "%E4Y-%m-%d%ET%H:%M", "%E4Y-%m-%d"};
-  // Abseil also accepts "infinite-future".
-  if (local_text.empty() || !absl::ascii_isdigit(local_text.front()) ||
-      !std::ranges::any_of(kFormats, matches_format)) {
-    return std::nullopt;
-  }
+  constexpr std::array kTimeFormats = {"%ET%H:%M:%E*S", "%ET%H:%M", "",
+                                       "%ET%H%M%E*S",   "%ET%H%M",  "%ET%H"};
+  if (!std::ranges::any_of(kTimeFormats, matches_format)) return std::nullopt;
   if (offset_text.empty()) return IsoTime{ToTimestamp(local_time)};
   absl::Time local_epoch = absl::UnixEpoch();
   if (offset_text != "UTC" && !absl::ParseTime("%Ez", offset_text, &local_epoch, nullptr))

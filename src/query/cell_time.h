@@ -17,8 +17,8 @@ struct IsoTime {
   std::optional<Timestamp> instant;  // Not set without a UTC offset.
 };
 
-// Parses a date such as 2027-01-08, with an optional time of day after "T" or a space, and then an
-// optional UTC offset.
+// Parses a date such as 2027-01-08 or 20270108, with an optional time of day after "T" or a space,
+// and then an optional UTC offset.
 std::optional<IsoTime> ParseIsoTime(std::string_view text);
 
 // Formats times as 2027-01-08T07:00:00.000000+01:00.

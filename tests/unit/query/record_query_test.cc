@@ -104,14 +104,16 @@ TEST(RecordQueryTest, MemberTimeOfAKeyWithoutPartsComparesAsATime) {
     return MatchesCondition("time" + comparison + "2027-01-08T07:00:00+01:00",
                             R"({"time":")" + cell + "\"}", "plain key");
   };
-  for (const char* cell : {"2027-01-08T06:00:00Z", "2027-01-08 01:00:00.000-0500",
-                           "2027-01-08 07:00", "2027-01-08 06:00:00 UTC", "2027-01-08T08:00+02"}) {
+  for (const char* cell :
+       {"2027-01-08T06:00:00Z", "2027-01-08 01:00:00.000-0500", "2027-01-08 07:00",
+        "2027-01-08 06:00:00 UTC", "2027-01-08T08:00+02", "2027-01-08 07:00:00,000",
+        "20270108T060000Z", "20270108T0100-05", "2027-01-08T07"}) {
     EXPECT_TRUE(matches("=", cell) && matches(">=", cell)) << cell;
     EXPECT_FALSE(matches("!=", cell) || matches("<", cell)) << cell;
   }
   EXPECT_TRUE(matches("<", "2027-01-08") && matches(">", "2027-01-08T06:00:01Z"));
-  for (const char* cell :
-       {"", "noon", "08-01-27", "infinite-past", "2027-02-30", "2027-01-08 06:00 CET"})
+  for (const char* cell : {"", "noon", "08-01-27", "1799388000", "202718", "infinite-past",
+                           "2027-02-30", "2027-01-08 06:00 CET"})
     EXPECT_FALSE(matches("<", cell) || matches(">=", cell)) << cell;
 }
 
