@@ -1,4 +1,4 @@
-# buckets-listing-skips-moving-range: `buckets` could omit or repeat a range that was moving (narrowed)
+# buckets-listing-skips-moving-range: `buckets` could omit or repeat a range that was moving (fixed)
 
 **Found by** an independent model-run review of 0.7.0.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The groups are listed at different moments, so a handoff can fall between two of them.
 
-**Fix.** The node lists the gaps and overlaps of a page again, up to five times within two seconds. What remains is [reported](buckets-omits-unavailable-ranges.md). Under the same import, 200 of 200 listings were then complete. A bucket that merges between two pages of 10,000 can still appear in both.
+**Fix.** The node lists the gaps and overlaps of a page again, up to five times within two seconds. What remains is [reported](buckets-omits-unavailable-ranges.md). Under the same import, 200 of 200 listings were then complete. A bucket that merges between two pages is reported as an overlap.
 
 **Alternatives.** Listing the whole page again would not converge in a cluster in which some range always moves.
 

@@ -36,10 +36,12 @@ std::string FormatPage(const BucketPage& page, const PageRequest& request,
                  {"gaps", FormatRegions(page.FindGaps())},
                  {"overlaps", FormatRegions(page.FindOverlaps())}};
   for (const BucketStats& bucket : page.buckets) {
-    // Siblings have different bounds, so the previous page may have ended inside some of them.
-    if (request.is_continued && !bucket.descriptor.slots.IsAll() &&
-        bucket.descriptor.range.low < request.range.low) {
-      continue;
+    if (request.is_continued && bucket.descriptor.range.low < request.range.low) {
+      // Siblings have different bounds, so the previous page may have ended inside some of them.
+      if (!bucket.descriptor.slots.IsAll()) continue;
+      // Any other bucket has been merged since.
+      SetRegionFields(result["overlaps"].emplace_back(),
+                      {{bucket.descriptor.range.low, request.range.low}});
     }
     json entry = {{"epoch", ToInteger(bucket.descriptor.epoch)},
                   {"group", FormatHexId(bucket.descriptor.group)},

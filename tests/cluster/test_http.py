@@ -235,7 +235,10 @@ def test_scan_returns_csv_columns_or_a_count(node):
 
 
 def test_bucket_list_accepts_the_parameters_of_a_next_page(node):
-    assert send_request(node, "GET", "/v1/buckets", {"low": "a", "continued": "true"})[1]["buckets"]
+    low = "no bound of a bucket"
+    _, page = send_request(node, "GET", "/v1/buckets", {"low": low, "continued": "true"})
+    # The previous page has ended inside a bucket, as after a merge.
+    assert page["buckets"] and [overlap["high"] for overlap in page["overlaps"]] == [low]
 
 
 def test_metrics_and_alert_rules_are_valid(node):
