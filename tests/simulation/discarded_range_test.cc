@@ -125,9 +125,11 @@ class UnknownMembersTest : public testing::Test {
     ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, "key"));
     group_ = cluster_.FindLeader("key")->replica().group();
     world_.RunFor(1s);  // Node 2 may not have been among the two replicas that acknowledged.
+    surplus_group_ = GetMembership().groups().rbegin()->first;
     cluster_.machine(2).Crash();
     for (int count = 0; count < 3; ++count) cluster_.AddNode();
     world_.RunFor(60s);
+    ASSERT_NO_FATAL_FAILURE(AddNode3ToSurplusGroup());
     const nlohmann::json first_nodes = {"node0:7000", "node1:7000"};
     ASSERT_TRUE(client_.Administer("node-drain", {{"nodes", first_nodes}}));
     world_.RunFor(120s);
@@ -148,6 +150,23 @@ class UnknownMembersTest : public testing::Test {
     world_.RunFor(90s);
   }
 
+  // Only a member keeps a tombstone of the retirement.
+  void AddNode3ToSurplusGroup() {
+    const Membership& membership = cluster_.node(3)->context().membership;
+    const auto is_member = [&] {
+      const GroupRoute& route = membership.groups().at(surplus_group_);
+      if (absl::c_linear_search(route.members, membership.self().peer)) return true;
+      const NodeId leaving = route.members.at(route.members.at(0).id == route.leader ? 1 : 0).id;
+      Replica* leader =
+          GetGroupHost(*cluster_.FindNodeIndex(route.leader)).FindReplica(route.group);
+      std::ignore = leader->ReplaceMember(leaving, membership.self().peer);
+      return false;
+    };
+    for (int count = 0; !is_member(); ++count, world_.RunFor(1s)) ASSERT_LT(count, 30);
+  }
+
+  GroupHost& GetGroupHost(std::size_t node) { return cluster_.node(node)->context().groups; }
+
   SimClient& AddSurvivorClient() {
     return cluster_.AddClient({.seeds = {cluster_.machine(2).address()}, .timeout = 60s});
   }
@@ -162,6 +181,7 @@ class UnknownMembersTest : public testing::Test {
   SimulatedWorld& world_ = cluster_.world();
   SimClient& client_ = cluster_.AddClient({.timeout = 30s});
   GroupId group_{};
+  GroupId surplus_group_{};
 };
 
 TEST_F(UnknownMembersTest, CopyStaysIfTheRecoveredGroupHasRetired) {
@@ -192,7 +212,7 @@ class MissedRetirementTest : public UnknownMembersTest {
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(UnknownMembersTest::SetUp());
-    const GroupRoute surplus = GetMembership().groups().rbegin()->second;
+    const GroupRoute surplus = GetMembership().groups().at(surplus_group_);
     group_ = surplus.group;
     ASSERT_EQ(cluster_.MoveBucket("key", surplus).ToString(), "ok");
     ASSERT_TRUE(AddSurvivorClient().Put("key", "newest").ok());
@@ -202,8 +222,6 @@ class MissedRetirementTest : public UnknownMembersTest {
     ASSERT_TRUE(cluster_.StartNode(3).ok());
     ASSERT_TRUE(GetGroupHost(3).ListRetiredGroups().contains(group_));
   }
-
-  GroupHost& GetGroupHost(std::size_t node) { return cluster_.node(node)->context().groups; }
 
   void ExpectGroupServesKey() {
     EXPECT_EQ(AddSurvivorClient().Get("key"), "newest");
