@@ -387,8 +387,13 @@ void RaftReplica::Tick() {
   } else if (!awaits_founder) {
     Runtime& runtime = context_.runtime;
     raft_.SetLeaderPortBlocked(!raft_.IsLeader() && IsPortBlocked(raft_.leader()));
+    const bool is_transfer_arriving = absl::c_any_of(raft_.ListOverduePeers(), [&](NodeId node) {
+      return context_.transport.HasTransferFromNodeSince(node,
+                                                         runtime.Now() - 2 * raft::kTickPeriod);
+    });
     raft_.Tick({runtime.GetQueueDelay(), runtime.Now() - runtime.network().GetArrivalTime(),
-                runtime.network().HasUnreadInput(), context_.stall_allowance});
+                runtime.network().HasUnreadInput(), context_.stall_allowance,
+                is_transfer_arriving});
   }
   // The groups of an idle host share one wake-up for their heartbeats.
   if (context_.ticks.IsIdle() && context_.tick_count % TickTimer::kIdlePeriodTicks == 0) {

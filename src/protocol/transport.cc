@@ -228,6 +228,14 @@ class PooledTransport final : public Transport {
     return !channels_.SelectChannels(std::mem_fn(&Channel::IsReceivingFrame)).empty();
   }
 
+  bool HasTransferFromNodeSince(NodeId node, TimePoint time) const override {
+    const auto has_transfer = [&](const Channel& channel) {
+      return channel.peer_id == node && channel.connection &&
+             channel.connection->GetLastTransferTime() >= time;
+    };
+    return !channels_.SelectChannels(has_transfer).empty();
+  }
+
  private:
   bool IsClientRevoked(const Channel& channel) const {
     if (channel.outbound) return false;

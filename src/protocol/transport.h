@@ -156,8 +156,10 @@ class Transport {
   // Like IsUnacknowledgedSince, for either lane's connection if it was opened by `time`. Also true
   // if the latest attempt to connect failed after `time`.
   virtual bool IsPortBlockedSince(const Peer& peer, TimePoint time) const = 0;
-  // Visits every connection.
+  // These two visit every connection.
   virtual bool IsReceivingAnyFrame() const = 0;
+  // See Connection::GetLastTransferTime.
+  virtual bool HasTransferFromNodeSince(NodeId node, TimePoint time) const = 0;
 };
 
 }  // namespace rpstore

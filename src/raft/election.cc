@@ -15,7 +15,7 @@ constexpr int kElectionJitterTicks = 3;
 // For this long a pre-candidate refuses rivals of lower rank. Afterwards it yields to them, since
 // it may itself be unable to reach a quorum.
 constexpr int kTieBreakTicks = 2;
-// Each failed election doubles the next one's timeout, in case syncing a vote takes longer.
+// Each failed election doubles the next one's timeout and jitter, in case a sync or a link is slow.
 constexpr int kMaxBackoffExponent = 4;
 
 }  // namespace
@@ -27,7 +27,7 @@ void Raft::ResetElectionDeadline() {
   const int exponent =
       is_in_election ? std::clamp(leaderless_term_count_ - 1, 0, kMaxBackoffExponent) : 0;
   election_deadline_tick_ = tick_count_ + (options_.election_ticks << exponent) +
-                            static_cast<int>(random_() % kElectionJitterTicks);
+                            static_cast<int>(random_() % (kElectionJitterTicks << exponent));
 }
 
 void Raft::Nominate(const Peer& nominee, const Nomination& nomination) {
@@ -94,6 +94,7 @@ void Raft::BecomeCandidate(Term min_term) {
   BecomeFollower(std::max(term() + 1, min_term), NodeId{});
   role_ = ReplicaRole::kCandidate;
   hard_state_.vote = options_.self;
+  campaign_start_tick_ = tick_count_;
   ResetElectionDeadline();
   votes_.clear();
   // The requests leave while the own vote is being synced. CountVotes waits for the sync.
@@ -119,6 +120,13 @@ Message Raft::MakeVoteReply(MessageKind kind, const Message& request, bool grant
   return reply;
 }
 
+// Only the refusal depends on the operator's clock, so a wrong one elects no outdated log. A
+// restart ends it.
+bool Raft::HasNewerLogThan(LogPosition position) const {
+  const LogPosition last = log_.GetLastPosition();
+  return last > position || (verified_ && IsAuthorizedOver(last.term, position.term));
+}
+
 // When a leader dies, both followers start a pre-vote in the same instant. They are ranked by (last
 // position, node id): the lower one yields, and the higher one repeats its request, which the other
 // may have refused before it noticed the failure.
@@ -129,7 +137,7 @@ void Raft::HandlePreVote(const Message& request) {
       role_ == ReplicaRole::kPreCandidate && tick_count_ - campaign_start_tick_ < kTieBreakTicks;
   const bool wins_tie = is_competing && request.term == term() + 1 && self() > request.from.node;
   const bool has_higher_priority =
-      last > request.position || (last == request.position && wins_tie);
+      HasNewerLogThan(request.position) || (last == request.position && wins_tie);
   effects_.messages.push_back(
       MakeVoteReply(MessageKind::kPreVoteReply, request, is_timely && !has_higher_priority));
   if (!is_timely || role_ == ReplicaRole::kCandidate) return;
@@ -147,7 +155,7 @@ void Raft::HandlePreVote(const Message& request) {
 void Raft::HandleVote(const Message& request) {
   const bool can_vote =
       hard_state_.vote == request.from || (hard_state_.vote == ReplicaId{} && leader_ == NodeId{});
-  if (!can_vote || request.position < log_.GetLastPosition()) {
+  if (!can_vote || HasNewerLogThan(request.position)) {
     effects_.messages.push_back(MakeVoteReply(MessageKind::kVoteReply, request, false));
     return;
   }

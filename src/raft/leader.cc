@@ -19,6 +19,7 @@ constexpr int kStepDownTicks = 4;
 // Stepping down lets the followers elect another leader, which takes both of them. If one had
 // failed before, the other is probably only slow, and an election would need it just as much.
 constexpr int kDegradedStepDownTicks = std::chrono::seconds(4) / kTickPeriod;
+constexpr std::int64_t kMaxFirstReplyTicks = std::chrono::seconds(2) / kTickPeriod;
 // A write may wait for the previous sync as well as its own, so equal disks already differ by a
 // factor of two.
 constexpr int kMinSyncTimeRatio = 4;
@@ -48,6 +49,8 @@ void Raft::BecomeLeader() {
   for (Progress& follower : followers_) {
     follower.state = ReplicationState::kReplicating;  // Saves a round trip if the logs are equal.
     follower.last_support = votes_[follower.node];
+    // Its first reply takes as long as its vote did.
+    follower.ticks_since_reply = std::max(campaign_start_tick_ - tick_count_, -kMaxFirstReplyTicks);
   }
   term_start_index_ =
       AppendAsLeader(EntryType::kNoOp, IsElectionForced() ? Slice(std::string("forced")) : Slice())

@@ -30,7 +30,8 @@ struct Progress {
   LogIndex verified_match_index{};
   // The flag of the latest reply, or kNone after a connection reset. Never used for safety.
   Support last_support = Support::kNone;
-  // The first two are negative during the extension of an idle heartbeat period.
+  // The first two are negative during the extension of an idle heartbeat period, and the first
+  // also after a slow election.
   std::int64_t ticks_since_reply = 0;
   std::int64_t ticks_since_append = 0;
   std::int64_t ticks_since_heartbeat = 0;

@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t kMaxFencedNodes = 256;
 // The most that a slow disk, or the queue of received messages, adds to an election timeout.
 constexpr std::int64_t kMaxExtensionTicks = std::chrono::seconds(2) / kTickPeriod;
+// The most that transfers add. They may belong to other groups of a peer that this one has lost.
+constexpr std::int64_t kMaxTransferTicks = std::chrono::seconds(5) / kTickPeriod;
 // A queue delay is measured only once it is over, so the recent peak has to predict it.
 constexpr int kQueueDelayDecayTicks = 2;
 
@@ -55,8 +57,10 @@ void Raft::Tick(const InputDelay& delay) {
   ++tick_count_;
   if (tick_count_ % kQueueDelayDecayTicks == 0) --queue_delay_ticks_;
   queue_delay_ticks_ = std::max(queue_delay_ticks_, ToExtensionTicks(delay.queue_delay));
+  if (delay.is_transfer_arriving) transfer_end_tick_ = tick_count_ + options_.election_ticks;
+  const std::int64_t transfer_ticks = tick_count_ < transfer_end_tick_ ? kMaxTransferTicks : 0;
   const std::int64_t stall_ticks =
-      leader_ == NodeId{} ? 0 : ToExtensionTicks(delay.stall_allowance);
+      leader_ == NodeId{} ? 0 : ToExtensionTicks(delay.stall_allowance) + transfer_ticks;
   // A reply passes the follower's queue, which may be as long as this one, and then may be unread.
   if (IsLeader()) {
     return TickLeader(queue_delay_ticks_ + stall_ticks +
@@ -65,10 +69,22 @@ void Raft::Tick(const InputDelay& delay) {
   // An overdue heartbeat may be unread, and a leader on an idle node cannot allow for that.
   append_reply_due_ |= leader_ != NodeId{} &&
                        tick_count_ - leader_contact_tick_ > options_.heartbeat_ticks &&
-                       (queue_delay_ticks_ > 0 || delay.newest_input_age >= kTickPeriod);
+                       (queue_delay_ticks_ > 0 || delay.is_transfer_arriving ||
+                        delay.newest_input_age >= kTickPeriod);
   // A candidate cannot win before its own vote is durable, nor campaign again.
   if (role_ == ReplicaRole::kCandidate && !IsHardStateDurable()) return;
   if (tick_count_ >= election_deadline_tick_ + queue_delay_ticks_ + stall_ticks) StartCampaign();
+}
+
+std::vector<NodeId> Raft::ListOverduePeers() const {
+  std::vector<NodeId> peers;
+  if (IsLeader() && tick_count_ > quorum_contact_tick_) {
+    for (const Progress& follower : followers_) peers.push_back(follower.node);
+  } else if (!IsLeader() && leader_ != NodeId{} &&
+             tick_count_ - leader_contact_tick_ > options_.heartbeat_ticks) {
+    peers.push_back(leader_);
+  }
+  return peers;
 }
 
 void Raft::SendHeartbeats() {

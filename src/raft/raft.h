@@ -67,6 +67,9 @@ struct InputDelay {
   bool has_unread_input = false;
   // How much longer than the election timeout a working peer may be silent.
   std::chrono::nanoseconds stall_allowance{};
+  // Bytes of a large frame have just arrived from one of Raft::ListOverduePeers. Its heartbeat or
+  // reply may wait behind them.
+  bool is_transfer_arriving = false;
 };
 
 // The work that the driver owes. The parts are independent and should run in parallel: Raft itself
@@ -96,6 +99,8 @@ class Raft {
 
   // Call every kTickPeriod. `delay` postpones an election and a leader's resignation.
   void Tick(const InputDelay& delay = {});
+  // Returns the leader if its heartbeat is late, or the members of a leader that lacks a quorum.
+  std::vector<NodeId> ListOverduePeers() const;
   // Makes a leader send heartbeats now. Call it instead of Tick if the local event loop was
   // stalled, so that messages may be unread: no timeout may then advance.
   void SendHeartbeats();
@@ -267,6 +272,7 @@ class Raft {
   void RequestVotes(MessageKind kind, Term proposed_term);
   void BecomeCandidate(Term min_term = {});
   Message MakeVoteReply(MessageKind kind, const Message& request, bool granted) const;
+  bool HasNewerLogThan(LogPosition position) const;
   void HandlePreVote(const Message& request);
   void HandleVote(const Message& request);
   void HandleVoteReply(const Message& reply);
@@ -347,6 +353,7 @@ class Raft {
 
   std::int64_t tick_count_ = 0;
   std::int64_t queue_delay_ticks_ = 0;  // The decaying peak of InputDelay::queue_delay.
+  std::int64_t transfer_end_tick_ = 0;  // An election timeout after the last arriving transfer.
   std::int64_t leader_contact_tick_ = 0;
   std::int64_t campaign_start_tick_ = 0;
   std::int64_t election_deadline_tick_ = 0;

@@ -18,7 +18,7 @@ class AuthorizationTest : public testing::Test, public TestGroup {
   }
 
   Authorization MakeAuthorization(const std::vector<NodeId>& nodes) {
-    Authorization authorization;
+    Authorization authorization{.unix_time_s = unix_time_s_ += 600};
     for (const NodeId node : nodes) {
       authorization.highest_term = std::max(authorization.highest_term, GetRaft(node).term());
       authorization.voters.push_back({node, GetRaft(node).incarnation()});
@@ -31,6 +31,8 @@ class AuthorizationTest : public testing::Test, public TestGroup {
     for (const NodeId node : nodes) ASSERT_TRUE(GetRaft(node).Authorize(authorization).ok());
     RunTicks(40);
   }
+
+  std::uint64_t unix_time_s_ = 1'800'000'000;
 };
 
 TEST_F(AuthorizationTest, MajorityIsVerifiedInANewGenerationWithoutAForcedEntry) {
@@ -57,6 +59,33 @@ TEST_F(AuthorizationTest, MajorityIsVerifiedInANewGenerationWithoutAForcedEntry)
   HealLinks();
   RunTicks(40);
   EXPECT_TRUE(GetRaft(kA).verified());
+}
+
+TEST_F(AuthorizationTest, VoterFromTwoForgottenAuthorizationsIsNotElected) {
+  const DurableState old_disk = CopyDisk(kA);
+  const LogIndex first_lost_index = GetRaft(kA).log().GetLastIndex() + 1;
+  for (int count = 0; count < 2; ++count) {
+    RebootWithout({kB});
+    Authorize({kA, kC});
+    ASSERT_TRUE(CommitCommand());
+  }
+  ForgetCommitsFrom(first_lost_index);
+  Isolate(kA);
+  RestartWithDisk(kA, old_disk);
+  RebootWithout({kC});
+  Authorize({kA, kB});
+  ASSERT_TRUE(CommitCommand());
+  const LogPosition write = GetRaft(FindLeader()).GetCommitPosition();
+
+  HealLinks();
+  for (int count = 0; count < 10; ++count) {
+    GetRaft(kC).StartCampaign();
+    RunTicks(3);
+  }
+  RunTicks(40);
+  ASSERT_NE(FindLeader(), NodeId{});
+  EXPECT_NE(FindLeader(), kC);
+  for (const NodeId node : {kA, kB}) EXPECT_TRUE(GetRaft(node).log().Contains(write));
 }
 
 TEST(AuthorizedTermTest, GrowsWithTheTimeAndLeavesTermsForElections) {

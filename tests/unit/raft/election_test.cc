@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <utility>
+
 #include "unit/raft/test_group.h"
 
 namespace rpstore::raft {
@@ -245,6 +248,46 @@ TEST(OneWayLinkTest, All64StatesCommitExactlyWhenTwoReplicasReachEachOther) {
     group.RunTicks(20);
     EXPECT_TRUE(group.CommitCommand());
   }
+}
+
+TEST(SlowLinkTest, FollowersElectALeaderAtARoundTripOf600Ms) {
+  constexpr int kDelayTicks = 6;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TestGroup group(seed);
+    group.ElectFounder();
+    group.Isolate(kA);
+    const LogIndex commit_index = group.GetRaft(kA).commit_index();
+    std::deque<std::deque<Message>> link(kDelayTicks);
+    for (int tick = 0; group.GetRaft(kB).commit_index() <= commit_index; ++tick) {
+      ASSERT_LT(tick, 400) << seed;
+      group.messages() = std::move(link.front());
+      link.pop_front();
+      while (!group.messages().empty()) group.DeliverMessage(0);
+      for (const NodeId node : {kB, kC}) {
+        group.GetRaft(node).Tick();
+        group.ProcessEffects(node);
+        group.SyncOneWrite(node);
+        group.ProcessEffects(node);
+      }
+      link.push_back(std::exchange(group.messages(), {}));
+    }
+  }
+}
+
+TEST(SlowLinkTest, ArrivingTransferPostponesAnElectionForABoundedTime) {
+  TestGroup group;
+  group.ElectFounder();
+  Raft& follower = group.GetRaft(kB);
+  const auto run_ticks = [&](int count) {
+    for (; count > 0; --count) {
+      follower.Tick({.is_transfer_arriving = !follower.ListOverduePeers().empty()});
+    }
+  };
+  run_ticks(40);
+  EXPECT_EQ(follower.leader(), kA);
+  EXPECT_EQ(follower.TakeEffects().messages.at(0).kind, MessageKind::kAppendReply);
+  run_ticks(80);
+  EXPECT_EQ(follower.role(), ReplicaRole::kPreCandidate);
 }
 
 }  // namespace
