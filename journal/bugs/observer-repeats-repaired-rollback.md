@@ -1,4 +1,4 @@
-# observer-repeats-repaired-rollback: `node confirm-disks` refuses a replica that has caught up after a rollback (open)
+# observer-repeats-repaired-rollback: `node confirm-disks` refuses a replica that has caught up after a rollback
 
 **Found by:** an independent model-run history check, four times in three runs. No write was lost and no read was wrong.
 
@@ -8,6 +8,13 @@ left its groups waiting for their absent voter. The manual says that the refusal
 
 **Cause:** B is an [observer](../../docs/internals/replication.md#disk-confirmation) of A, and still had the log position from before the rollback. It replaces that position on its disk
 only within two rounds, or 6 s, of its return. A does not record that it has already repaired this rollback, so the same position contradicts its next start too.
-In the fourth case no observer was off, and the machines rebooted a second after A had started. An observer that stays off until the second outage has this effect too, which `test_replica_that_has_caught_up_after_a_rollback_is_eligible` shows as an expected failure.
+In the fourth case no observer was off, and the machines rebooted a second after A had started. An observer that stays off until the second outage has this effect too.
 
-**Workaround:** Start the absent voter. The groups then serve again with all their writes.
+**Fix:** A node saves a count of rollbacks, and reports it with each position. Once its replicas have stored the mark of a detected one, it raises the count above that of the contradicting position, and ignores positions with a lower one.
+It does so only from cluster version 0.8 on, since an observer of 0.7.0 drops the count, and its evidence would be ignored for good.
+
+**Failed attempt:** The count first rose once all replicas had caught up. Those in a group with the absent observer never did.
+
+**Limit:** A rollback that no running observer has detected raises no count, so the absent one still reports it later. Start the absent voter then.
+
+**Test:** `test_replica_that_has_caught_up_after_a_rollback_is_eligible`.

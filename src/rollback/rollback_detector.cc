@@ -26,11 +26,12 @@ wire::WalPosition ToWire(WalPosition position) {
   wire::WalPosition message;
   message.set_run(ToInteger(position.run));
   message.set_sequence(position.sequence);
+  message.set_rollback_count(position.rollback_count);
   return message;
 }
 
 WalPosition FromWire(const wire::WalPosition& message) {
-  return {Incarnation{message.run()}, message.sequence()};
+  return {Incarnation{message.run()}, message.sequence(), message.rollback_count()};
 }
 
 }  // namespace
@@ -62,6 +63,7 @@ RunHistory RollbackDetector::LoadPositions() {
   for (const auto& observation : saved.observations()) {
     observations_[NodeId{observation.node()}] = FromWire(observation.position());
   }
+  rollback_count_ = saved.rollback_count();
   std::vector<WalPosition> starts;
   for (const wire::WalPosition& start : saved.starts()) starts.push_back(FromWire(start));
   return {std::move(starts),
@@ -73,6 +75,7 @@ void RollbackDetector::SavePositions() {
     return membership_.GetNodeMode(entry.first) >= NodeMode::kRemoved;
   });
   wire::SavedWalPositions saved;
+  saved.set_rollback_count(rollback_count_);
   for (const WalPosition start : history_.starts()) *saved.add_starts() = ToWire(start);
   for (const auto& [node, position] : observations_) {
     wire::SavedWalPositions::Observation& observation = *saved.add_observations();
@@ -127,6 +130,16 @@ void RollbackDetector::HandleRequest(const Incoming& incoming) {
   has_unsaved_change_ = true;
 }
 
+void RollbackDetector::RecordRollback(Observer& observer) {
+  observer.state = groups_.RecordRollback() ? CheckState::kChecked : CheckState::kContradicts;
+  // Compatibility with 0.7.0: as an observer it drops the count, so its evidence would be ignored.
+  if (observer.state == CheckState::kChecked && observer.rollback_count >= rollback_count_ &&
+      membership_.version_gate().IsEnabled(ClusterVersion::kRelease08)) {
+    rollback_count_ = observer.rollback_count + 1;
+    SavePositions();
+  }
+}
+
 void RollbackDetector::RunRound() {
   if (std::exchange(has_unsaved_change_, false)) SavePositions();
   Duration interval = kRoundInterval;
@@ -135,16 +148,14 @@ void RollbackDetector::RunRound() {
   const std::uint64_t sequence = groups_.GetSyncedWalSequence();
   for (const NodeInfo* node : is_finalized ? SelectObservers() : std::vector<const NodeInfo*>()) {
     Observer& observer = observers_[node->peer.id];
-    if (observer.state == CheckState::kContradicts && groups_.RecordRollback()) {
-      observer.state = CheckState::kChecked;
-    }
+    if (observer.state == CheckState::kContradicts) RecordRollback(observer);
     if (!node->up) continue;
     if (observer.state != CheckState::kChecked) interval = kRoundIntervalWhileUnchecked;
     if (observer.state == CheckState::kUnchecked) {
       CallObserver(node->peer, {});
     } else if (observer.state == CheckState::kChecked && is_start_saved_ &&
                observer.acknowledged_sequence != sequence) {
-      CallObserver(node->peer, {history_.GetCurrentRun(), sequence});
+      CallObserver(node->peer, {history_.GetCurrentRun(), sequence, rollback_count_});
     }
   }
   round_timer_ = runtime_.Schedule(interval, [this] { RunRound(); });
@@ -165,9 +176,9 @@ void RollbackDetector::CallObserver(const Peer& peer, WalPosition position) {
 }
 
 void RollbackDetector::HandleReply(const Peer& peer, WalPosition saved) {
-  CheckState& state = observers_.at(peer.id).state;
-  if (!history_.IsContradictedBy(saved)) {
-    state = CheckState::kChecked;
+  Observer& observer = observers_.at(peer.id);
+  if (saved.rollback_count < rollback_count_ || !history_.IsContradictedBy(saved)) {
+    observer.state = CheckState::kChecked;
     return;
   }
   spdlog::error(
@@ -175,7 +186,8 @@ void RollbackDetector::HandleReply(const Peer& peer, WalPosition saved) {
       "sequence {}, which it lacks; the replicas catch up before they count in a majority",
       peer.address, saved.sequence);
   runtime_.HitProbe("rollback.detected");
-  state = groups_.RecordRollback() ? CheckState::kChecked : CheckState::kContradicts;
+  observer.rollback_count = saved.rollback_count;
+  RecordRollback(observer);
 }
 
 }  // namespace rpstore

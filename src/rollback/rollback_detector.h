@@ -36,6 +36,7 @@ class RollbackDetector {
   struct Observer {
     CheckState state = CheckState::kUnchecked;
     std::uint64_t acknowledged_sequence = 0;
+    std::uint64_t rollback_count = 0;  // Of its contradicting position.
     bool is_call_pending = false;
   };
 
@@ -45,6 +46,8 @@ class RollbackDetector {
   // not depend on who is up: a temporary observer would keep a value that no later start replaces.
   std::vector<const NodeInfo*> SelectObservers() const;
   void HandleRequest(const Incoming& incoming);
+  // Marks the unverified replicas, and raises `rollback_count_` once those marks are durable.
+  void RecordRollback(Observer& observer);
   void RunRound();
   void CallObserver(const Peer& peer, WalPosition position);
   void HandleReply(const Peer& peer, WalPosition saved);
@@ -56,6 +59,7 @@ class RollbackDetector {
   GroupHost& groups_;
   StateFile file_;
   std::map<NodeId, WalPosition> observations_;  // Of the nodes that this one observes.
+  std::uint64_t rollback_count_ = 0;
   const RunHistory history_;
   std::map<NodeId, Observer> observers_;
   bool has_unsaved_change_ = true;

@@ -11,6 +11,9 @@ namespace rpstore {
 struct WalPosition {
   Incarnation run{};
   std::uint64_t sequence = 0;
+  // Rises when the replicas have recorded a rollback. A position with a lower count than the disk's
+  // predates that, and is no evidence of a further one.
+  std::uint64_t rollback_count = 0;
   bool operator==(const WalPosition&) const = default;
 };
 

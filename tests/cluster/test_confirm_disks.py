@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable
 
 from harness import Cluster, Node, wait_until
-from known_bugs import known_bug
 
 
 def cut_power(cluster: Cluster) -> None:
@@ -117,7 +116,4 @@ def test_replica_that_has_caught_up_after_a_rollback_is_eligible(
     cut_power(cluster)
     start_all_but(cluster, absent)
     cluster.run_command("node", "confirm-disks", check=False)
-    result = cluster.run_command("get", "key", check=False)
-    assert result.stdout == "new\n" or result.stderr.startswith("rpstore: unavailable")
-    with known_bug("observer-repeats-repaired-rollback"):
-        assert result.stdout == "new\n"
+    assert cluster.run_command("get", "key").stdout == "new\n"
