@@ -20,7 +20,9 @@
 #define COUNT(set) \
   (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5) + HAS(set, 6))
 #define IS_MAJORITY(part, set) (2 * COUNT((part) & (set)) > COUNT(set))
-#define CAN_RENEW(part, set) (COUNT(set) <= 3 || IS_MAJORITY(part, set))
+#define SPARE (DRAINED_HOSTS_NEED_A_RENEWAL -> 0 : drained)
+#define CAN_RENEW(part, set) \
+  (COUNT(set) <= 3 || (COUNT((part) & (set)) >= 3 && 2 * COUNT((part) & (set)) > COUNT((set) & ~SPARE)))
 #define ACTIVE (running & ~drained)
 
 byte known = 15, running = 15, in_groups = 15, drained;
@@ -28,7 +30,7 @@ byte counted = 15;
 bool has_stale_routes;
 
 #define ROUTES (has_stale_routes -> known : in_groups)
-#define EXCLUDED (LOST_HOSTS_STAY_IN_MAJORITIES -> 0 : known & ~counted & ~ACTIVE & ~in_groups)
+#define EXCLUDED (LOST_HOSTS_STAY_IN_MAJORITIES -> 0 : known & (drained | ~counted) & ~ACTIVE & ~in_groups)
 
 #define HOST_STEPS(host) \
   :: d_step { !HAS(known, host) -> known = known | BIT(host); running = running | BIT(host) } \
@@ -46,7 +48,7 @@ bool has_stale_routes;
        COUNT(counted & in_groups & ~BIT(host)) >= 3 -> \
        drained = drained | BIT(host); \
        in_groups = in_groups & ~BIT(host); \
-       counted = (COUNT(counted) > 4 && !DRAINED_HOSTS_NEED_A_RENEWAL -> counted & ~BIT(host) : counted) \
+       counted = (COUNT(counted & ~SPARE) >= 4 -> counted & ~SPARE : counted) \
      }
 
 active proctype Cluster() {

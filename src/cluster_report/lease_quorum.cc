@@ -33,8 +33,13 @@ bool WouldLeasesExpire(const ClusterReport& cluster,
 bool WouldNextRenewalFail(const ClusterReport& cluster,
                           absl::FunctionRef<bool(const NodeInfo&)> is_stopped) {
   std::set<HostId> running_hosts;
+  std::set<HostId> drained_hosts;
   for (const auto& [id, node] : cluster.nodes) {
     if (!is_stopped(node)) running_hosts.insert(node.host);
+    if (node.mode == NodeMode::kDraining) drained_hosts.insert(node.host);
+  }
+  for (const auto& [id, group] : cluster.groups) {
+    for (const auto& [voter, host] : group.voter_hosts) drained_hosts.erase(host);
   }
   return absl::c_any_of(cluster.reports, [&](const auto& entry) {
     const auto& [id, report] = entry;
@@ -43,14 +48,18 @@ bool WouldNextRenewalFail(const ClusterReport& cluster,
         node.mode >= NodeMode::kRemoved) {
       return false;
     }
-    const std::size_t grantor_count =
-        absl::c_count_if(report.lease_hosts(),
-                         [&](std::uint64_t host) { return running_hosts.contains(HostId{host}); });
-    return grantor_count < LeaseHolder::CountRequiredGrants(report.lease_hosts().size() + 1);
+    const auto count_among = [&counted = report.lease_hosts()](const std::set<HostId>& hosts) {
+      return static_cast<std::size_t>(absl::c_count_if(
+          counted, [&](std::uint64_t host) { return hosts.contains(HostId{host}); }));
+    };
+    return count_among(running_hosts) <
+           LeaseHolder::CountRequiredGrants(report.lease_hosts().size() + 1,
+                                            count_among(drained_hosts));
   });
 }
 
-// Only the zone with the most hosts in groups can have half of them.
+// Only the zone with the most hosts in groups can have half of them. With three such hosts, the
+// drained ones count too.
 std::optional<std::string> FindZoneNeededForLeases(const ClusterReport& cluster) {
   std::map<std::string, std::set<std::string_view>> hosts_by_zone;
   for (const auto& [id, group] : cluster.groups) {
@@ -62,9 +71,15 @@ std::optional<std::string> FindZoneNeededForLeases(const ClusterReport& cluster)
   }
   const auto largest = std::ranges::max_element(
       hosts_by_zone, {}, [](const auto& entry) { return entry.second.size(); });
-  const auto is_in_zone = [&](const NodeInfo& node) { return node.zone == largest->first; };
-  if (largest == hosts_by_zone.end() || !WouldLeasesExpire(cluster, is_in_zone)) return {};
-  return largest->first;
+  for (const auto& entry : hosts_by_zone) {
+    const auto is_in_zone = [&](const NodeInfo& node) { return node.zone == entry.first; };
+    if ((&entry == &*largest && WouldLeasesExpire(cluster, is_in_zone)) ||
+        (hosts_by_zone.size() < LeaseHolder::kMinHostCount &&
+         WouldNextRenewalFail(cluster, is_in_zone))) {
+      return entry.first;
+    }
+  }
+  return {};
 }
 
 bool MayKeepLease(const ClusterReport& cluster, const NodeInfo& node, const NodeSet& dead_nodes) {

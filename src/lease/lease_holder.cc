@@ -26,6 +26,17 @@ void LeaseHolder::RemoveHosts(absl::FunctionRef<bool(HostId)> is_selected) {
   std::erase_if(hosts_, is_selected);
   std::erase_if(states_, [&](const auto& entry) { return is_selected(entry.first); });
   if (next_hosts_) std::erase_if(*next_hosts_, is_selected);
+  UpdateSpareCount();
+}
+
+void LeaseHolder::SetSpareHosts(std::set<HostId> spare_hosts) {
+  spare_hosts_ = std::move(spare_hosts);
+  UpdateSpareCount();
+}
+
+void LeaseHolder::UpdateSpareCount() {
+  spare_count_ =
+      std::ranges::count_if(spare_hosts_, [this](HostId host) { return hosts_.contains(host); });
 }
 
 void LeaseHolder::StartRound(BootTime now, std::optional<std::set<HostId>> next_hosts) {
@@ -107,6 +118,7 @@ void LeaseHolder::CompleteRound() {
   if (!next_hosts_) return;
   hosts_ = *std::exchange(next_hosts_, std::nullopt);
   std::erase_if(states_, [this](const auto& entry) { return !hosts_.contains(entry.first); });
+  UpdateSpareCount();
 }
 
 }  // namespace rpstore

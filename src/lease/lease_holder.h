@@ -41,8 +41,14 @@ class LeaseHolder {
     return host_count < kMinHostCount ? 0 : std::min(kMaxGrantCount, host_count / 2);
   }
 
+  // `spare_count` of the hosts can grant, but count only as far as they make a lease required.
+  static std::size_t CountRequiredGrants(std::size_t host_count, std::size_t spare_count) {
+    return CountRequiredGrants(
+        std::max(host_count - spare_count, std::min(host_count, kMinHostCount)));
+  }
+
   std::size_t GetRequiredGrantCount() const {
-    return is_enforced_ ? CountRequiredGrants(hosts_.size() + 1) : 0;
+    return is_enforced_ ? CountRequiredGrants(hosts_.size() + 1, spare_count_) : 0;
   }
   bool IsRequired() const { return GetRequiredGrantCount() > 0; }
   bool IsHeld(BootTime now) const { return !IsRequired() || now < expiry_time_; }
@@ -55,6 +61,8 @@ class LeaseHolder {
   void StartEnforcing(BootTime now);
   // Stops counting the selected hosts without a renewal. Only an operator's decision justifies it.
   void RemoveHosts(absl::FunctionRef<bool(HostId)> is_selected);
+  // Marks hosts that an operator may switch off together, also ones that a later round adds.
+  void SetSpareHosts(std::set<HostId> spare_hosts);
 
   bool IsRoundDue(BootTime now) const {
     return now >= round_start_time_ + kRoundInterval || (is_enforced_ && !IsRequired());
@@ -86,10 +94,13 @@ class LeaseHolder {
   bool IsGrantExpected(const HostState& state, BootTime now) const;
   std::size_t CountMissingRequests(BootTime now) const;
   void CompleteRound();
+  void UpdateSpareCount();
 
   std::set<HostId> hosts_;
   std::map<HostId, HostState> states_;          // Of those `hosts_` that were ever asked.
   std::optional<std::set<HostId>> next_hosts_;  // Until the round is complete.
+  std::set<HostId> spare_hosts_;
+  std::size_t spare_count_ = 0;  // Among `hosts_`.
   bool is_round_complete_ = true;
   bool is_enforced_;
   BootTime expiry_time_ = BootTime::min();

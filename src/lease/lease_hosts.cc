@@ -5,8 +5,6 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
-#include <algorithm>
-
 #include "lease/lease_holder.h"
 #include "runtime/address.h"
 
@@ -22,6 +20,11 @@ NodeId GetFirstLoop(HostId host) { return NodeId{ToInteger(host)}; }
 
 NodeMode GetHostMode(const Membership& membership, HostId host) {
   return membership.GetNodeMode(GetFirstLoop(host));
+}
+
+std::size_t CountActiveHosts(const Membership& membership, const std::set<HostId>& hosts) {
+  return absl::c_count_if(
+      hosts, [&](HostId host) { return GetHostMode(membership, host) == NodeMode::kActive; });
 }
 
 bool MayServe(const Membership& membership, const NodeInfo& node) {
@@ -89,14 +92,21 @@ std::set<HostId> SelectNextHosts(const Membership& membership, const std::set<Ho
            (hosts.contains(node.host) || MayServe(membership, node));
   }));
   next_hosts = DropReplacedHosts(membership, next_hosts);
-  for (const auto& [id, node] : membership.nodes()) {
-    if (next_hosts.size() + 2 != LeaseHolder::kMinHostCount) break;
-    if (IsOtherMember(membership, node) && node.mode == NodeMode::kDraining &&
-        !membership.IsNodeSuspected(id)) {
-      next_hosts.insert(node.host);
-    }
+  if (CountActiveHosts(membership, next_hosts) + 1 >= LeaseHolder::kMinHostCount) return next_hosts;
+  for (const HostId host : ListDrainedHosts(membership)) {
+    if (!membership.IsNodeSuspected(GetFirstLoop(host))) next_hosts.insert(host);
   }
   return next_hosts;
+}
+
+std::set<HostId> ListDrainedHosts(const Membership& membership) {
+  std::set<HostId> hosts;
+  for (const auto& [id, node] : membership.nodes()) {
+    if (IsOtherMember(membership, node) && node.mode == NodeMode::kDraining)
+      hosts.insert(node.host);
+  }
+  EraseHostsInGroups(membership, hosts);
+  return hosts;
 }
 
 std::set<HostId> ListReleasedHosts(const Membership& membership, const std::set<HostId>& hosts) {
@@ -105,13 +115,10 @@ std::set<HostId> ListReleasedHosts(const Membership& membership, const std::set<
     if (GetHostMode(membership, host) != NodeMode::kActive) released.insert(host);
   }
   EraseHostsInGroups(membership, released);
-  std::vector<HostId> drained(released.begin(), released.end());
-  std::erase_if(drained,
-                [&](HostId host) { return GetHostMode(membership, host) != NodeMode::kDraining; });
-  absl::c_stable_partition(
-      drained, [&](HostId host) { return !membership.IsNodeSuspected(GetFirstLoop(host)); });
-  for (const HostId host : drained) {
-    if (hosts.size() + 1 - released.size() < LeaseHolder::kMinHostCount) released.erase(host);
+  if (CountActiveHosts(membership, hosts) + 1 < LeaseHolder::kMinHostCount) {
+    std::erase_if(released, [&](HostId host) {
+      return GetHostMode(membership, host) == NodeMode::kDraining;
+    });
   }
   return released;
 }
@@ -120,8 +127,9 @@ std::set<HostId> ListExcludedHosts(const Membership& membership, const std::set<
   std::set<HostId> excluded;
   std::set<HostId> serving;
   for (const auto& [id, node] : membership.nodes()) {
-    if (!IsOtherMember(membership, node) || hosts.contains(node.host)) continue;
-    (MayServe(membership, node) ? serving : excluded).insert(node.host);
+    if (!IsOtherMember(membership, node)) continue;
+    const bool is_counted = node.mode == NodeMode::kActive && hosts.contains(node.host);
+    (is_counted || MayServe(membership, node) ? serving : excluded).insert(node.host);
   }
   for (const HostId host : serving) excluded.erase(host);
   EraseHostsInGroups(membership, excluded);
@@ -129,11 +137,8 @@ std::set<HostId> ListExcludedHosts(const Membership& membership, const std::set<
 }
 
 LeaseQuorum ComputeLeaseQuorum(const Membership& membership, const std::set<HostId>& hosts) {
-  const std::size_t active_count = absl::c_count_if(
-      hosts, [&](HostId host) { return GetHostMode(membership, host) == NodeMode::kActive; });
-  const std::size_t host_count =
-      std::max(active_count + 1, std::min(hosts.size() + 1, LeaseHolder::kMinHostCount));
-  LeaseQuorum quorum{static_cast<std::uint32_t>(LeaseHolder::CountRequiredGrants(host_count))};
+  LeaseQuorum quorum{static_cast<std::uint32_t>(LeaseHolder::CountRequiredGrants(
+      hosts.size() + 1, hosts.size() - CountActiveHosts(membership, hosts)))};
   if (quorum.grant_count > 0 && quorum.grant_count < LeaseHolder::kMaxGrantCount &&
       hosts.size() <= 2 * LeaseHolder::kMaxGrantCount) {
     quorum.hosts.assign(hosts.begin(), hosts.end());

@@ -13,17 +13,19 @@ std::set<HostId> ListKnownHosts(const Membership& membership);
 
 // Returns the hosts to count after a renewal by `hosts`: those of them that are up or in a group,
 // and the active, unsuspected hosts that are in a group. A route alone adds none, since that of a
-// restarted replica may name hosts that were lost or drained long ago. A running drained host
-// is added if that makes the lease required.
+// restarted replica may name hosts that were lost or drained long ago. If too few of them are
+// active to need a lease, it adds the running drained hosts.
 std::set<HostId> SelectNextHosts(const Membership& membership, const std::set<HostId>& hosts);
 
-// Returns those of `hosts` that an operator may switch off together: the removed, the dead, and
-// the drained ones. It omits as many drained ones as the lease needs to stay required, so that
-// only a renewal drops those.
+// Returns the draining hosts that are in no group.
+std::set<HostId> ListDrainedHosts(const Membership& membership);
+
+// Returns those of `hosts` that stop counting without a renewal: the removed, the dead and, unless
+// no lease would be required without them, the drained ones.
 std::set<HostId> ListReleasedHosts(const Membership& membership, const std::set<HostId>& hosts);
 
-// Returns the known hosts that no majority needs: those that are not among the counted `hosts`, are
-// in no group, and are suspected or drained.
+// Returns the known hosts that no majority needs: the drained ones, and the suspected ones that are
+// neither among the counted `hosts` nor in a group.
 std::set<HostId> ListExcludedHosts(const Membership& membership, const std::set<HostId>& hosts);
 
 // Returns the quorum of a node that counts `hosts`, once it has released the draining ones.

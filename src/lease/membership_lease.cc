@@ -148,6 +148,7 @@ void MembershipLease::StartRound(BootTime now, const std::set<HostId>& hosts) {
 void MembershipLease::UpdateHosts(BootTime now) {
   const std::set<HostId> hosts = holder_.ListHosts();
   SaveHosts(hosts);
+  holder_.SetSpareHosts(ListDrainedHosts(membership_));
   // An early round lets a new host receive replicas and ranges within a step.
   if (holder_.IsRoundDue(now) || (holder_.IsRoundComplete() && KnowsUnadmittedHost())) {
     StartRound(now, hosts);

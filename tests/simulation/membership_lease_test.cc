@@ -9,6 +9,7 @@
 #include "protocol/frame.h"
 #include "simulation/harness/scenario_steps.h"
 #include "simulation/permanent_group_setup.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -321,6 +322,15 @@ TEST_F(MembershipLeaseTest, SuspensionUsesUpTheLease) {
   ExpectStaleClientIsRefused();
 }
 
+TEST_F(MembershipLeaseTest, StoppedBootClockDoesNotPreserveTheLease) {
+  CutOff(pair_);
+  for (const std::size_t node : pair_) cluster_.machine(node).FreezeClocks();
+  ASSERT_NO_FATAL_FAILURE(RemoveDead(pair_));
+  ASSERT_EQ(client_.Put(kKey, "new").ToString(), "ok");
+  for (const std::size_t node : pair_) cluster_.machine(node).UnfreezeClocks();
+  EXPECT_KNOWN_BUG("dead-node-lease-gaps", stale_client_.Get(kKey) != "old");
+}
+
 TEST_F(MembershipLeaseTest, MajorityMustBePoweredOff) {
   NodeIndexes majority = members_;
   majority.push_back(ListOtherNodes(members_).front());
@@ -492,6 +502,34 @@ TEST(UnequalZonesTest, StatusAndSafeToStopWarnOfAZoneWithHalfOfTheHosts) {
   cluster.world().RunFor(60s);
   EXPECT_EQ(client.Administer("status").value()["problems"], json::array());
   EXPECT_EQ(list_reasons({"node0:7000", "node3:7000"}), "[]");
+}
+
+// Each zone has one of the first three nodes, and one of the drained ones.
+TEST(DrainedZonesTest, ZoneFailsOrStatusWarnsOfIt) {
+  for (const std::size_t node_count : {4, 6}) {
+    SimCluster cluster({.node_count = node_count, .zone_count = 3});
+    SimClient& client = cluster.AddClient({.timeout = 30s});
+    ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, kKey));
+    json arguments;
+    for (std::size_t node = 3; node < node_count; ++node) {
+      arguments["nodes"] += cluster.machine(node).address();
+    }
+    ASSERT_TRUE(client.Administer("node-drain", arguments));
+    cluster.world().RunFor(60s);
+    const std::string problems = client.Administer("status").value()["problems"].dump();
+    if (node_count == 4) {
+      EXPECT_THAT(problems, HasSubstr("Zone zone0 has half"));
+      continue;
+    }
+    EXPECT_EQ(problems, "[]");
+    for (const std::size_t zone : {0, 1, 2}) {
+      for (const std::size_t node : {zone, zone + 3}) cluster.machine(node).Crash();
+      cluster.world().RunFor(40s);
+      EXPECT_EQ(client.Get(kKey).value_or("failed"), "old") << zone;
+      ASSERT_TRUE(cluster.HealAll().ok());
+      cluster.world().RunFor(15s);
+    }
+  }
 }
 
 // Restart confirmation takes eight of a node's sample of 15 for a majority.

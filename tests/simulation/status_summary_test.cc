@@ -58,7 +58,7 @@ TEST_F(StatusSummaryTest, DrainingTheLastNodeOfAZoneIsReported) {
   StartCluster({"a", "b", "c", "a"});
   ASSERT_TRUE(client_->Administer("node-drain", {{"nodes", {cluster_->machine(2).address()}}}));
   cluster_->world().RunFor(60s);
-  EXPECT_THAT(ListProblemKinds(), ElementsAre("zone_majority"));
+  EXPECT_THAT(ListProblemKinds(), ElementsAre("zone_majority", "zone_needed_for_leases"));
   EXPECT_EQ(status_["groups_with_zone_majority"], status_["groups"]);
   EXPECT_EQ(status_["group_details"][0]["majority_zone"], "a");
 }
