@@ -137,7 +137,10 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterReport& 
     const std::string list_id = ComputeListId(*plan);
     if (options.lists_only ||
         (!options.expected_list_id.empty() && options.expected_list_id != list_id)) {
-      result.update({{"done", false}, {"list_id", list_id}, {"nodes", addresses}});
+      result.update({{"done", false},
+                     {"list_id", list_id},
+                     {"nodes", addresses},
+                     {"checks_power_off", true}});
       return invocation->reply(FormatJson(result));
     }
     for (const UnavailableRange& entry : affected.ranges) {

@@ -4,7 +4,8 @@ from collections.abc import Callable
 
 import pytest
 
-from harness import CLIENTS, Cluster, NamespaceNetwork, wait_until
+from harness import CLIENTS, Cluster, NamespaceNetwork, get_binary_path, wait_until
+from previous_release import get_previous_binary_path
 
 
 @pytest.mark.skipif(not NamespaceNetwork.is_permitted(), reason="requires user namespaces")
@@ -93,6 +94,21 @@ def test_dead_pair_that_keeps_running_stops_before_its_range_is_recovered(
     assert "membership lease" in cluster.run_command("status", *pair_seeds, check=False).stdout
     for node in pair:
         node.kill()
+
+
+def test_seed_of_the_previous_release_needs_the_power_off_options(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(binary_path=get_previous_binary_path())
+    survivor, *lost_nodes = cluster.nodes
+    for node in lost_nodes:
+        node.kill()
+    cluster.binary_path = get_binary_path()
+    removal = ["node", "remove", "--dead", "--accept-data-loss", "--seeds", survivor.address,
+               *(node.address for node in lost_nodes)]
+    assert "--powered-off" in cluster.run_command(*removal, check=False).stderr
+    removal += ["--powered-off", "--remaining-nodes"]
+    assert "knows 1 " in cluster.run_command(*removal, "9", check=False).stderr
+    cluster.run_command(*removal, "1")
 
 
 def test_option_turns_the_lease_off(start_cluster: Callable[..., Cluster]) -> None:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 #include "base/error.h"
 #include "cli/connection_flags.h"
@@ -96,6 +97,31 @@ json GetAffectedRegions(const json& result) {
   return regions;
 }
 
+// Compatibility with 0.7.0: its nodes ignore the operator's statements.
+Status CheckStatementsForOldSeed(Client& client, const NodeFlags& flags, const json& preview) {
+  if (preview.contains("checks_power_off")) return Status::Ok();
+  if (!flags.powered_off) {
+    return {StatusCode::kInvalidArgument,
+            "nothing was changed. The seed runs 0.7.0, and cannot tell whether a lease stops the "
+            "nodes. Power their machines off, and add --powered-off --remaining-nodes N"};
+  }
+  json status;
+  RP_RETURN_IF_ERROR(CallAdmin(client, "status", {}, status));
+  std::set<json> addresses;
+  for (const json& node : status["nodes"]) {
+    const auto is_named = [&](const json& named) { return named["id"] == node["id"]; };
+    if ((node["mode"] == "active" || node["mode"] == "draining") &&
+        std::none_of(preview["nodes"].begin(), preview["nodes"].end(), is_named)) {
+      addresses.insert(node["address"]);
+    }
+  }
+  if (addresses.size() == flags.remaining_nodes) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument,
+                    "nothing was changed. Besides the named nodes, the cluster knows {} and not "
+                    "--remaining-nodes: start any node that `rpstore status` does not list",
+                    addresses.size());
+}
+
 // If the command is interrupted after the recovery has begun, a repetition finds nothing to list.
 // So the node changes nothing until `preview`, which is printed, has the current groups at risk.
 Status RecoverListedRanges(Client& client, const NodeFlags& flags, json& preview, json& result) {
@@ -104,6 +130,7 @@ Status RecoverListedRanges(Client& client, const NodeFlags& flags, json& preview
   RP_RETURN_IF_ERROR(RetryWhileUnavailable(flags.connection.timeout, kPollInterval, [&] {
     return CallAdmin(client, "node-remove", arguments, preview);
   }));
+  RP_RETURN_IF_ERROR(CheckStatementsForOldSeed(client, flags, preview));
   arguments.erase("list_only");
   return RetryWhileUnavailable(flags.connection.timeout, kPollInterval, [&] {
     if (arguments["list_id"] != preview["list_id"]) {

@@ -1,6 +1,7 @@
 #include "recovery/plan/removal_plan.h"
 
 #include <absl/algorithm/container.h>
+#include <fmt/format.h>
 
 #include "cluster_report/lease_quorum.h"
 #include "cluster_report/recovery_node.h"
