@@ -7,6 +7,7 @@
 #include "admin/commands.h"
 #include "base/upgrade.h"
 #include "cluster_report/cluster_collector.h"
+#include "cluster_report/coverage_search.h"
 #include "cluster_report/dead_leases.h"
 #include "controller/controller.pb.h"
 #include "recovery/plan/disk_confirmation_plan.h"
@@ -20,6 +21,8 @@ using nlohmann::json;
 // A little more than an election takes.
 constexpr Duration kRoundInterval = 700ms;
 constexpr Duration kCallTimeout = 5s;
+// An election or a new group can make one search fail.
+constexpr int kMaxSearchCount = 4;
 // A round that starts later could delay the reply past the caller's timeout.
 constexpr Duration kMinRemainingTime = kRoundInterval + kReportTimeout;
 
@@ -55,11 +58,32 @@ class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
     const bool has_gap = cluster.completeness.keys == KeyCoverage::kOwnerlessKeys;
     const bool is_gap_new = !std::exchange(had_gap_, has_gap) && has_gap;
     const bool is_absence_new = RecordAbsentReplicas(cluster);
+    has_seen_all_groups_ |= cluster.completeness.status.ok();
     if (!has_time || !(is_gap_new || is_absence_new || MayProgress(cluster, decisions))) {
-      return invocation_->reply(FormatJson(DescribeResult(cluster, decisions)));
+      return Finish(cluster, DescribeResult(cluster, decisions), has_time);
     }
     if (agreement.ok()) SendAuthorizations(cluster, decisions);
+    ScheduleRound();
+  }
+
+  void ScheduleRound() {
     invocation_->ScheduleStep(kRoundInterval, [self = shared_from_this()] { self->StartRound(); });
+  }
+
+  // An open handoff hides the gap that a group without a running replica leaves.
+  void Finish(const ClusterReport& cluster, json result, bool has_time) {
+    if (has_seen_all_groups_ || had_gap_ || !result["waiting_groups"].empty()) {
+      return invocation_->reply(FormatJson(result));
+    }
+    CheckAvailableGroupsOwnAllKeys(
+        invocation_, cluster,
+        [self = shared_from_this(), result, has_time](bool owns_all_keys) mutable {
+          if (!owns_all_keys && has_time && ++self->search_count_ < kMaxSearchCount) {
+            return self->ScheduleRound();
+          }
+          result["has_ownerless_keys"] = !owns_all_keys;
+          self->invocation_->reply(FormatJson(result));
+        });
   }
 
   // Among hundreds of nodes, one stalls during most rounds, so a group has to be seen serving once.
@@ -168,6 +192,8 @@ class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
   std::set<GroupId> serving_groups_;
   std::set<GroupId> groups_with_absent_replica_;
   bool had_gap_ = false;
+  bool has_seen_all_groups_ = false;
+  int search_count_ = 0;
 };
 
 }  // namespace

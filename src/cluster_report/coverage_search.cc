@@ -8,8 +8,20 @@
 namespace rpstore::admin {
 namespace {
 
-// A handoff disturbs the digests, so only a listing of the buckets can show that every key has an
-// available owner.
+ClusterReportPointer ApplySearchResult(const ClusterReport& cluster, bool owns_all_keys) {
+  auto result = std::make_shared<ClusterReport>(cluster);
+  Completeness& completeness = result->completeness;
+  if (owns_all_keys) {
+    completeness.status = Status::Ok();
+    return result;
+  }
+  completeness.status = completeness.status.AddContext(
+      "some keys have no available owner, and may belong to a group that this node does not know");
+  return IncludeUnlistedGroups(std::move(result));
+}
+
+}  // namespace
+
 void CheckAvailableGroupsOwnAllKeys(const InvocationPointer& invocation,
                                     const ClusterReport& cluster, Callback<bool> done) {
   if (HasHandoffToUnknownGroup(cluster)) return done(false);
@@ -26,20 +38,6 @@ void CheckAvailableGroupsOwnAllKeys(const InvocationPointer& invocation,
                    done(found.complete && found.ranges.empty());
                  });
 }
-
-ClusterReportPointer ApplySearchResult(const ClusterReport& cluster, bool owns_all_keys) {
-  auto result = std::make_shared<ClusterReport>(cluster);
-  Completeness& completeness = result->completeness;
-  if (owns_all_keys) {
-    completeness.status = Status::Ok();
-    return result;
-  }
-  completeness.status = completeness.status.AddContext(
-      "some keys have no available owner, and may belong to a group that this node does not know");
-  return IncludeUnlistedGroups(std::move(result));
-}
-
-}  // namespace
 
 void CollectReportAndSearchCoverage(const InvocationPointer& invocation, CollectionOptions options,
                                     Callback<ClusterReportPointer> done) {

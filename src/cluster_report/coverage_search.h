@@ -11,4 +11,9 @@ namespace rpstore::admin {
 void CollectReportAndSearchCoverage(const InvocationPointer& invocation, CollectionOptions options,
                                     Callback<ClusterReportPointer> done);
 
+// A handoff disturbs the digests, so only this listing of the buckets can show that every key has
+// an available owner. `cluster` needs `lists_handoffs`.
+void CheckAvailableGroupsOwnAllKeys(const InvocationPointer& invocation,
+                                    const ClusterReport& cluster, Callback<bool> done);
+
 }  // namespace rpstore::admin

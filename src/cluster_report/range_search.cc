@@ -96,8 +96,16 @@ class SearchRun : public std::enable_shared_from_this<SearchRun> {
       parts.emplace(range.low,
                     UnavailableRange{{range.Intersect(page.range), slots}, group, wait->second});
     };
+    CoverageSet moved;
     for (const BucketStats& bucket : page.buckets) {
-      add_part(bucket.descriptor.range, bucket.descriptor.slots, bucket.descriptor.group);
+      if (!search_.omits_moved_ranges || search_.waits.contains(bucket.descriptor.group)) continue;
+      moved.Add(bucket.descriptor.range, bucket.descriptor.slots);
+    }
+    for (const BucketStats& bucket : page.buckets) {
+      for (const KeyRegion& part : moved.ListGapRegions(bucket.descriptor.GetRegion())) {
+        if (part.range.Overlaps(page.range))
+          add_part(part.range, part.slots, bucket.descriptor.group);
+      }
     }
     for (const KeyRegion& gap : gaps) add_part(gap.range, gap.slots, GroupId{});
     for (auto& [low, part] : parts) search_.found.Append(std::move(part));

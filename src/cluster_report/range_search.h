@@ -42,6 +42,9 @@ struct RangeSearch {
   // Reports a gap only if every group answers, and a second listing has the gap too.
   bool confirms_gaps = false;
   bool stops_at_first_range = false;
+  // Omits the parts of a reported group's buckets that any other listed group owns. An outdated
+  // replica still lists the ranges that its group has handed off.
+  bool omits_moved_ranges = false;
   // Lists a page again if a source did not answer, from the next source of its group.
   bool replaces_sources = false;
   std::string start_key;                          // Buckets below it are not listed.

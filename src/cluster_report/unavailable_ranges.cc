@@ -144,6 +144,7 @@ void FindUnavailableOrOwnerlessRanges(const InvocationPointer& invocation,
     search = PlanUnavailableSearch(cluster, {});
     search.expected_gaps = CollectMovingRanges(cluster.SelectAvailableGroups());
     search.replaces_sources = true;
+    search.omits_moved_ranges = true;
   }
   RunRangeSearch(invocation, std::move(search), std::move(done));
 }

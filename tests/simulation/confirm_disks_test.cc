@@ -117,6 +117,33 @@ TEST_F(ConfirmDisksTest, DoesNotSucceedWhileAGroupHasNoRunningReplica) {
   EXPECT_TRUE(result.at("has_ownerless_keys") == true || !result.at("waiting_groups").empty());
 }
 
+TEST(OpenHandoffConfirmDisksTest, DoesNotSucceedWhileTheTargetHasNoRunningReplica) {
+  SimCluster cluster({.node_count = 4, .settings = {{"replace-after", "1h"}}});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  SimulatedWorld& world = cluster.world();
+  GroupRoute target{.group = GroupId{1}};
+  for (int count = 0; count < 3; ++count) {
+    target.members.push_back(cluster.node(cluster.AddNode())->context().membership.self().peer);
+  }
+  world.RunFor(100ms);
+  ASSERT_TRUE(AwaitResult<Status>(world, [&](auto done) {
+                cluster.node(4)->context().groups.FoundGroup(target.group, target.members, done);
+              }).ok());
+  const std::uint64_t decision_count = world.GetProbeCount("handoff.decision_proposed");
+  cluster.FindLeader("key")->HandOff(KeyRange::All(), target, [](const Status& /*status*/) {});
+  ASSERT_TRUE(world.RunUntil(
+      [&] { return world.GetProbeCount("handoff.decision_proposed") > decision_count; }));
+  for (const std::size_t node : {4, 5, 6}) cluster.DestroyNode(node);
+  world.RunFor(100ms);
+  for (const std::size_t node : {0, 1, 2, 3}) cluster.machine(node).CutPower();
+  ASSERT_TRUE(cluster.HealAll().ok());
+  world.RunFor(5s);
+  const nlohmann::json result = client.Administer("node-confirm-disks").value();
+  ASSERT_THAT(result.at("waiting_groups"), testing::IsEmpty());
+  EXPECT_EQ(result.at("has_ownerless_keys"), true);
+}
+
 // The reports are taken before the new nodes' groups exist, and arrive after their routes.
 TEST_F(ConfirmDisksTest, ListsNoGroupThatIsFoundedDuringTheSurvey) {
   cluster_.world().network().SetFrameFilter(

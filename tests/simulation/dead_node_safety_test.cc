@@ -104,6 +104,14 @@ TEST_F(DeadTargetTest, SourceDoesNotGiveItsRangeToDeadNodes) {
   EXPECT_GT(world_.GetProbeCount("handoff.dead_reply_ignored"), 0);
 }
 
+using MovedRangeTest = ForcedRecoveryTest;
+
+TEST_F(MovedRangeTest, StatusOmitsTheRangeThatAnOutdatedSurvivorStillLists) {
+  LoseHandoffAtSource();
+  world_.RunFor(5s);
+  EXPECT_EQ(cluster_.AddClient().Administer("status").value()["unavailable_ranges"].dump(), "[]");
+}
+
 using RetiredGroupTest = ForcedRecoveryTest;
 
 // Two members of `source_` never stop. The client first returns after that group's range has moved.
