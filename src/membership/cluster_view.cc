@@ -79,6 +79,16 @@ bool IsRetirement(EntryKind kind, std::uint64_t version) {
   return version == GetRetirementVersion(kind, generation);
 }
 
+// A replica that was off during the retirement of its group may return at any time.
+// Compatibility with 0.7.0: it drops such entries, so its table would never equal the others.
+void KeepRetirements(const VersionGate& version_gate, GossipTable& table) {
+  if (!version_gate.IsEnabled(ClusterVersion::kRelease08)) return;
+  table.KeepTombstones([](std::string_view key, const GossipValue& value) {
+    return EntryKind{key[0]} == EntryKind::kGroupMembers &&
+           IsRetirement(EntryKind::kGroupMembers, value.version);
+  });
+}
+
 NodeId GetFirstLoop(const NodeInfo& node) { return NodeId{ToInteger(node.host)}; }
 
 // Returns whether `node` has changed.
@@ -120,6 +130,7 @@ ClusterView::ClusterView(Runtime& runtime, const NodeInfo& self, VersionGate& ve
       // The disk of a departed node may return at any time, with a group that no other node knows.
       table_(GossipTable::kDefaultMaxTombstones, {ToInteger(EntryKind::kNode)}),
       self_(nodes_[self.peer.id] = self) {
+  KeepRetirements(version_gate_, table_);
   AnnounceSelf();
 }
 
@@ -232,6 +243,7 @@ void ClusterView::AdoptClusterId(ClusterId cluster_id) {
 void ClusterView::AdoptClusterVersion(ClusterVersion version) {
   if (version <= cluster_version() || version > self_.supported_version) return;
   version_gate_.RaiseVersion(version);
+  KeepRetirements(version_gate_, table_);
   runtime_.HitProbe("upgrade.gate_raised");
   on_change_(MembershipChange::kClusterVersion);
 }

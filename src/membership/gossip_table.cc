@@ -17,6 +17,13 @@ auto GetPrecedence(const GossipValue& value) {
 
 }  // namespace
 
+void GossipTable::KeepTombstones(bool (*is_permanent)(std::string_view, const GossipValue&)) {
+  is_permanent_ = is_permanent;
+  std::erase_if(tombstones_, [this](const auto& tombstone) {
+    return is_permanent_(tombstone.second, *Find(tombstone.second));
+  });
+}
+
 bool GossipTable::Merge(const std::string& key, const GossipValue& value, NodeId source) {
   const GossipValue* current = Find(key);
   if (current != nullptr && GetPrecedence(value) <= GetPrecedence(*current)) return false;
@@ -27,7 +34,8 @@ bool GossipTable::Merge(const std::string& key, const GossipValue& value, NodeId
       *shards_[GetShardIndex(key)].emplace(key, Row{value, ++last_sequence_, source}).first;
   entries_by_sequence_.emplace(last_sequence_, &entry);
   ToggleDigest(entry);
-  if (value.IsTombstone() && permanent_kinds_.find(key[0]) == std::string::npos) {
+  if (value.IsTombstone() && permanent_kinds_.find(key[0]) == std::string::npos &&
+      (is_permanent_ == nullptr || !is_permanent_(key, value))) {
     tombstones_.emplace(value.deletion_time_s, key);
   }
   if (tombstones_.size() > max_tombstones_) Erase(std::string(tombstones_.begin()->second));

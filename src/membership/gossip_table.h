@@ -47,6 +47,8 @@ class GossipTable {
                        std::string permanent_kinds = "")
       : max_tombstones_(max_tombstones), permanent_kinds_(std::move(permanent_kinds)) {}
 
+  // Makes the present and future tombstones for which `is_permanent` is true permanent too.
+  void KeepTombstones(bool (*is_permanent)(std::string_view key, const GossipValue& value));
   // Returns whether the table changed.
   bool Merge(const std::string& key, const GossipValue& value, NodeId source);
   const GossipValue* Find(std::string_view key) const;
@@ -66,6 +68,7 @@ class GossipTable {
 
   const std::size_t max_tombstones_;
   const std::string permanent_kinds_;
+  bool (*is_permanent_)(std::string_view, const GossipValue&) = nullptr;
   std::array<Shard, kShardCount> shards_;
   std::array<std::uint64_t, kShardCount> shard_digests_{};
   std::uint64_t root_digest_ = 0;

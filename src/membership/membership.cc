@@ -35,6 +35,7 @@ class GossipMembership final : public Membership {
       : runtime_(runtime),
         transport_(transport),
         version_gate_(std::move(options.version_gate)),
+        init_refusal_(std::move(options.init_refusal)),
         join_policy_(std::move(seeds)),
         file_(runtime, metrics, GetSavedViewPath(options.directory), kViewFormatVersion),
         view_(runtime, options.self, *version_gate_,
@@ -87,6 +88,7 @@ class GossipMembership final : public Membership {
     if (const ClusterId id = join_policy_.required_cluster_id(); id != ClusterId{}) {
       return make_refusal(self().peer.address, id, "");
     }
+    if (!init_refusal_.empty()) return {StatusCode::kAlreadyExists, init_refusal_};
     const std::optional<Gossiper::WaitingNode>& node = gossiper_.waiting_node();
     if (!node) return Status::Ok();
     return make_refusal(node->address, node->required_cluster_id,
@@ -259,6 +261,7 @@ class GossipMembership final : public Membership {
   Runtime& runtime_;
   Transport& transport_;
   const std::shared_ptr<VersionGate> version_gate_;
+  const std::string init_refusal_;
   JoinPolicy join_policy_;
   std::deque<Callback<MembershipChange>> listeners_;
   std::set<MembershipChange> pending_changes_;

@@ -108,6 +108,8 @@ struct MembershipOptions {
   std::vector<std::string> join_addresses;  // As ParseSeedList accepts them.
   // Holds the cluster id, settings and peers, so that a restart needs no seed node.
   std::string directory;
+  // Unless empty, why the node takes part in no init: it has belonged to a cluster before.
+  std::string init_refusal;
   std::shared_ptr<VersionGate> version_gate = std::make_shared<VersionGate>();
 };
 
@@ -142,14 +144,15 @@ class Membership {
   virtual const std::set<std::string, std::less<>>& page_bounds() const = 0;
 
   // Returns the last generation (see raft/generation.h) that the retirement of `group` applies to.
-  // A route of a later one replaces the retirement. Only the most recent few thousand are
-  // remembered.
+  // A route of a later one replaces the retirement. Until the cluster has version 0.8, only the
+  // latest few thousand are remembered.
   virtual std::optional<std::uint64_t> FindRetiredGeneration(GroupId group) const = 0;
   bool IsGroupRetired(GroupId group, std::uint64_t generation = 0) const {
     return FindRetiredGeneration(group) >= generation;
   }
   virtual std::vector<std::string> GetJoinAddresses() const = 0;
-  // Fails if the join addresses name a cluster. The node then takes part in no init.
+  // Fails with `init_refusal`, or if the join addresses name a cluster. The node then takes part in
+  // no init.
   virtual Status CheckMayInitialize() const = 0;
   // Whether this node is in `cluster_id`, or takes part in its init. Zero stands for an init.
   virtual bool BelongsToCluster(ClusterId cluster_id) const = 0;

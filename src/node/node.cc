@@ -172,6 +172,7 @@ class AssembledNode : public Node {
                      .supported_version = options_.supported_version},
             .join_addresses = options_.join_addresses,
             .directory = options_.data_directory,
+            .init_refusal = options_.init_refusal,
             .version_gate = version_gate_};
   }
 

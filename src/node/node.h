@@ -16,6 +16,7 @@ struct NodeOptions {
   std::string listen_address;
   std::string advertise_address;  // Defaults to listen_address.
   std::vector<std::string> join_addresses;
+  std::string init_refusal;  // See MembershipOptions.
   std::string zone;
   std::string http_address;  // Only advertised.
   HostId host{};  // Defaults to the node id. Further event loops pass the host of the first.

@@ -130,6 +130,28 @@ def test_init_creates_no_cluster_while_its_cluster_file_exists(start_cluster, tm
     assert path.read_text() != seeds
 
 
+def test_init_creates_no_cluster_on_nodes_with_a_cluster_id_file(start_cluster, tmp_path):
+    path = tmp_path / "cluster-id"
+    cluster = start_cluster(server_options=["--cluster-id-file", path])
+    wait_until(lambda: path.exists() and path.read_text().strip()
+               == cluster.get_status()["cluster_id"], "the id is saved")
+
+    def restart_empty_and_initialize():
+        for node in cluster.nodes:
+            node.kill()
+        for node in cluster.nodes:
+            node.wipe_disk()
+            node.start()
+        return cluster.run_command("init", "--cluster-file", "none", "--timeout", "20s",
+                                   check=False)
+
+    refusal = restart_empty_and_initialize()
+    assert refusal.returncode != 0 and str(path) in refusal.stderr
+    assert not cluster.get_status()["initialized"]
+    path.unlink()
+    assert restart_empty_and_initialize().returncode == 0
+
+
 def test_paused_node_that_names_a_cluster_prevents_init(start_cluster):
     cluster = start_cluster(initialize=False)
     wait_until(lambda: cluster.get_status()["nodes_up"] == 3, "the seeds have met")

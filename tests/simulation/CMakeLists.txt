@@ -35,6 +35,7 @@ rpstore_add_seed_tests(replay 101 110 --check-replay)
 foreach(profile data-loss quorum-loss hot-group one-failure site-power-loss upgrade)
   rpstore_add_seed_tests(${profile} 1 10 --profile ${profile})
 endforeach()
+rpstore_add_seed_tests(aged 1 1 --profile aged)
 add_test(NAME simulator_one_way_cut COMMAND rpstore_simulator --profile one-failure --seed
                                             2600001665)
 add_test(NAME simulator_one_way_cut_during_handoffs COMMAND rpstore_simulator --profile one-failure
@@ -59,6 +60,7 @@ set_tests_properties(${simulator_tests} PROPERTIES COST 2)
 # These seeds draw block loads into buckets of 4 KiB. scripts/stages.py gives the label priority.
 set_tests_properties(simulator_upgrade_2 simulator_one-failure_2 simulator_mixed_2 simulator_mixed_29
                      simulator_mixed_36 simulator_replay_102 PROPERTIES COST 5 LABELS long)
+set_tests_properties(simulator_aged_1 PROPERTIES COST 9 LABELS long)
 # Its TIMEOUT could expire without that priority.
 set_tests_properties(fleet_model_refused_batches PROPERTIES LABELS long)
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_LIST_DIR}/test_costs.cmake)

@@ -6,6 +6,7 @@
 #include "lease/membership_lease.h"
 #include "simulation/harness/scenario_steps.h"
 #include "simulation/permanent_group_setup.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -109,6 +110,24 @@ TEST_F(AgedClusterTest, LeaderChangeDuringALosslessRemovalIsNoLoss) {
   const Result<json> result = AddClient().Administer(
       "node-remove", {{"nodes", {cluster_.machine(lost_node).address()}}, {"dead", true}});
   EXPECT_TRUE(result) << result.error().ToString();
+}
+
+// A container that restarts without its volume is a new node at a new address.
+TEST_F(AgedClusterTest, VolumesThatReturnInPlaceOfEmptyNodesAtNewAddressesLoseNoWrite) {
+  const NodeIndexes volumes = cluster_.FindReplicaNodes(kKey);
+  NodeIndexes empty_nodes;
+  for (const std::size_t node : volumes) {
+    empty_nodes.push_back(cluster_.AddNode());
+    cluster_.machine(node).Crash();
+    world_.RunFor(40s);
+  }
+  ASSERT_TRUE(AddClient().Put(kKey, "new").ok());
+  for (const std::size_t node : empty_nodes) cluster_.DestroyNode(node);
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(20s);
+  const Result<std::string> value = AddClient().Get(kKey);
+  ASSERT_TRUE(value ? *value == "new" : value.error().code() == StatusCode::kUnavailable);
+  EXPECT_KNOWN_BUG("empty-nodes-at-new-addresses-lose-writes", value.has_value());
 }
 
 class GradualLossTest : public AgedClusterTest {

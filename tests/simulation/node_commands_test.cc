@@ -250,6 +250,21 @@ TEST_F(NodeCommandsTest, InterruptedDrainDoesNotOverrideALaterCancellation) {
   EXPECT_EQ(GetOwnMode(4), NodeMode::kActive);
 }
 
+TEST_F(NodeCommandsTest, DelayedDrainOfACallerThatLostPowerDoesNotOverrideACancellation) {
+  StartCluster(5);
+  cluster_->machine(3).Pause();  // The survey waits for it.
+  GetClient(0).core().Administer("node-drain", NameNodes({4}).dump(), [](const auto&) {});
+  world().RunFor(100ms);
+  cluster_->machine(0).Pause();
+  cluster_->machine(3).Resume();
+  GetClient(0).machine().CutPower();
+  ASSERT_THAT(RunCommand(1, "node-drain", NameNodes({4}, {{"cancel", true}})),
+              HasSubstr("\"done\":true"));
+  cluster_->machine(0).Resume();
+  world().RunFor(20s);
+  EXPECT_KNOWN_BUG("interrupted-command-acts-later", GetOwnMode(4) != NodeMode::kDraining);
+}
+
 TEST_F(NodeCommandsTest, AddressDoesNotNameANodeThatJoinsDuringTheSurvey) {
   StartCluster(6);
   ASSERT_TRUE(RepeatUntilDone(0, "node-drain", NameNodes({4})));

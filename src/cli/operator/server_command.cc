@@ -59,6 +59,27 @@ Status JoinClusterOfFirstLoop(const NodeContext& first, const NodeContext& loop)
   return Status::Ok();
 }
 
+// Seeds that have all lost their volumes would otherwise look like a first installation.
+std::string DescribeEarlierCluster(const ServerFlags& flags) {
+  if (flags.cluster_id_path.empty()) return "";
+  const auto file = GetPosixFileSystem().OpenFile(flags.cluster_id_path, OpenMode::kExisting);
+  if (!file && file.error().code() == StatusCode::kNotFound) return "";
+  return fmt::format(
+      "{} has belonged to the cluster that {} names. To create a new cluster, delete that file and "
+      "restart the node",
+      flags.advertise_address, flags.cluster_id_path);
+}
+
+void SaveClusterId(const std::string& path, ClusterId cluster_id) {
+  if (path.empty() || cluster_id == ClusterId{}) return;
+  FileSystem& file_system = GetPosixFileSystem();
+  const auto file = file_system.OpenFile(path, OpenMode::kCreateOrTruncate);
+  Status status =
+      file ? (*file)->Write(0, fmt::format("{:016x}\n", ToInteger(cluster_id))) : file.error();
+  if (status.ok()) status = file_system.SyncDirectory(GetParentDirectory(path));
+  if (!status.ok()) spdlog::warn("cannot write --cluster-id-file: {}", status.message());
+}
+
 NodeOptions MakeNodeOptions(const ServerFlags& flags, std::size_t index, HostId host) {
   const std::string suffix = index == 0 ? "" : fmt::format("/{}", index);
   NodeOptions options{.data_directory = GetLoopDirectory(flags, index),
@@ -66,6 +87,7 @@ NodeOptions MakeNodeOptions(const ServerFlags& flags, std::size_t index, HostId 
                       .listen_address = flags.listen_address + suffix,
                       .advertise_address = flags.advertise_address + suffix,
                       .join_addresses = flags.join_addresses,
+                      .init_refusal = DescribeEarlierCluster(flags),
                       .zone = flags.zone,
                       .http_address = flags.http_address,
                       .host = host};
@@ -195,6 +217,11 @@ class ServerProcess {
       context.membership.AddListener(
           [&context](MembershipChange /*change*/) { ExitIfRemovedAsDead(context); });
     }
+    Membership& membership = nodes_.front()->context().membership;
+    SaveClusterId(flags.cluster_id_path, membership.cluster_id());
+    membership.AddListener([&membership, path = flags.cluster_id_path](MembershipChange change) {
+      if (change == MembershipChange::kClusterId) SaveClusterId(path, membership.cluster_id());
+    });
     loops_.front()->SetTerminationHandler([this] { BeginShutdown(); });
     return flags.http_address.empty() ? Status::Ok() : StartHttp(flags);
   }

@@ -47,6 +47,9 @@ ConfigurableOptions ListOptions(ServerFlags& flags) {
         "limit allows"},
        {"--threads", &flags.thread_count, "Event loops; use half of the cores, up to 4"},
        {"--tls-dir", &flags.tls_directory, "Directory from `rpstore cert issue --role node`"},
+       {"--cluster-id-file", &flags.cluster_id_path,
+        "File outside the data volume that receives the cluster id. While it exists, the node "
+        "takes part in no `rpstore init`"},
        {"--pid-file", &flags.pid_path, "File that receives the process id once the node listens"}},
       {{"--insecure", &flags.insecure, "Allow plain TCP on an address other than loopback"},
        // It keeps a minority of the hosts serving. It is off because nodes that were declared dead

@@ -34,6 +34,7 @@ struct ServerFlags {
   bool no_membership_lease = false;
   bool rebuild_inventory = false;  // Not a key of the file, where it would confirm later damage.
   std::string pid_path;
+  std::string cluster_id_path;
 };
 
 }  // namespace rpstore

@@ -87,6 +87,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       {"hot-group", SimulatorProfile::kHotGroup},
       {"one-failure", SimulatorProfile::kOneFailure},
       {"site-power-loss", SimulatorProfile::kSitePowerLoss},
+      {"aged", SimulatorProfile::kAged},
       {"upgrade", SimulatorProfile::kUpgrade}};
   app.add_option_function<std::string>(
          "--profile", [&](const std::string& name) { flags.profile = profiles.at(name); },

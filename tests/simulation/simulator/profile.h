@@ -15,6 +15,7 @@ enum class SimulatorProfile : std::uint8_t {
   kUpgrade,  // Like kMixed, but the cluster starts unfinalized and is finalized during the faults.
   // Either a SiteOutage, or faults that lose no data with `node confirm-disks` among them.
   kSitePowerLoss,
+  kAged,  // ClusterAging instead of faults.
 };
 
 }  // namespace rpstore

@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "simulation/simulator/bucket_shuffler.h"
 #include "simulation/simulator/change_follower.h"
+#include "simulation/simulator/cluster_aging.h"
 #include "simulation/simulator/fault_injector.h"
 #include "simulation/simulator/history_check.h"
 #include "simulation/simulator/progress_watchdog.h"
@@ -44,6 +45,7 @@ SimClusterOptions DrawClusterOptions(RandomSource& random, SimulatorProfile prof
     options.zone_count = 3;
     options.settings["replace-after"] = random.DrawOneOf({"10s", "1h"});
   }
+  if (profile == SimulatorProfile::kAged) options.node_count = random.DrawOneOf({4, 5, 6, 7});
   options.starts_finalized = profile != SimulatorProfile::kUpgrade;
   const std::uint64_t memtable_bytes = random.DrawOneOf({16 << 10, 64 << 10, 4 << 20});
   const std::uint64_t cache_bytes = random.DrawOneOf({4 << 10, 1 << 20});
@@ -145,6 +147,10 @@ SeedResult RunSeed(std::uint64_t seed, SimulatorProfile profile) {
     const TimePoint end_time = cluster.world().Now() + fault_duration;
     recovery = SiteOutage(cluster, random.engine()(), options.zone_count)
                    .Run(workload.keys().DrawUsedKey());
+    cluster.world().RunFor(std::max(end_time - cluster.world().Now(), Duration::zero()));
+  } else if (profile == SimulatorProfile::kAged) {
+    const TimePoint end_time = cluster.world().Now() + fault_duration;
+    recovery = ClusterAging(cluster, random.engine()()).Run();
     cluster.world().RunFor(std::max(end_time - cluster.world().Now(), Duration::zero()));
   } else {
     faults.Start();

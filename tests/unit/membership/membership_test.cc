@@ -320,6 +320,18 @@ TEST_F(MembershipTest, DepartedNodeOutlivesTheEvictionOfOtherTombstones) {
   EXPECT_TRUE(WaitUntilAll(has_forgotten, 1s));
 }
 
+TEST_F(MembershipTest, RetirementOutlivesTheEvictionOfOtherTombstones) {
+  StartCluster(3);
+  nodes_[1]->PublishGroupRetired(GroupId{1}, 0);
+  nodes_[1]->PublishClusterVersion(ClusterVersion::kRelease08);
+  world_.RunFor(2s);
+  for (std::uint64_t group = 2; group < 4200; ++group) {
+    nodes_[1]->PublishGroupRetired(GroupId{group}, 0);
+  }
+  world_.RunFor(10s);
+  EXPECT_TRUE(WaitUntilAll([](const auto& node) { return node.IsGroupRetired(GroupId{1}); }, 1s));
+}
+
 TEST_F(MembershipTest, EmptyNodeAtADeadAddressJoinsOnlyThroughItsOwnList) {
   StartCluster(4);
   const auto restart_empty = [this](const std::vector<std::size_t>& seeds) {
