@@ -6,8 +6,8 @@
 
 **Cause:** A window needed a committed clock entry.
 
-**Fix:** If [a full disk](follower-exhausts-log-on-full-disk.md) leaves the clock at 0, a first window gets the time 1 at once. Its cursor is valid: the next window finds it in the gap before the first clock entry, and rereads those buckets. A chain takes a full run instead.
+**Fix:** With [a full disk](follower-exhausts-log-on-full-disk.md), the leader waits only 300 ms for its entry. If the clock stays 0, a first window gets the time 1. Its cursor is valid: the next window finds it in the gap before the first clock entry, and rereads those buckets. A chain takes a full run instead.
 
 **Rejected:** falling back to a scan after the window has failed, which would double the timeout of an unavailable cluster.
 
-**Test:** `LogsNoClockWhileTheDisksAreFull`.
+**Test:** `FirstWindowNeedsNoLogSpace`.

@@ -6,8 +6,10 @@
 
 **Cause:** Each window logged a clock entry, and no checkpoint could recycle the log.
 
-**Fix:** While a member's disk is full, the leader answers with its current clock and logs nothing.
+**Fix:** While a member's disk is full, the leader logs the clock only after a change, or after an eighth of the time for which the disk has been full. That is about 130 entries on the first day. Otherwise it answers with its current clock.
 
-**Cost:** Windows meanwhile repeat what was written since that clock.
+**Wrong guess:** that it need log nothing. [Followers then repeated all recent writes](full-disk-stops-or-floods-changes.md) in every window.
 
-**Test:** `LogsNoClockWhileTheDisksAreFull`.
+**Cost:** A follower of several groups repeats the others' writes since the full group's last entry.
+
+**Test:** `LogsFewClocksAndRepeatsNothingWhileTheDisksAreFull`.

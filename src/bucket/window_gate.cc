@@ -116,13 +116,15 @@ void WindowGate::StartBarrier(PendingRead read) {
   // The read gate calls this in the step in which it pins, or with an error.
   auto add_history = [&state = state_, min_time = read.min_commit_time,
                       committed_time = committed_time_, has_leader_time = read.has_leader_time,
+                      is_disk_full = host_.disk_space.pressure() == DiskPressure::kFull,
                       done = std::move(read.done)](
                          Result<std::vector<PinnedInterval>> pinned) mutable {
     if (!pinned) return done(std::move(pinned));
     const CommitTime time = std::max(state.commit_time, committed_time);
     // The buckets get the gap that may contain `min_time` with the entry that passes it.
     const bool is_current = has_leader_time && time == state.commit_time && time != 0;
-    if ((state.commit_time < min_time && !is_current) || (time == 0 && !has_leader_time)) {
+    if ((state.commit_time < min_time && !is_current) ||
+        (time == 0 && !has_leader_time && !is_disk_full)) {
       return done(MakeError(StatusCode::kUnavailable, "the group has not logged its clock yet"));
     }
     for (PinnedInterval& interval : *pinned) {

@@ -35,6 +35,15 @@ class ChangeWindowTest : public testing::Test {
     return {};
   }
 
+  // Sets each disk's capacity to `factor` times its used bytes.
+  void SetDiskCapacity(double factor) {
+    for (std::size_t index = 0; index < 5; ++index) {
+      SimulatedDisk& disk = cluster_.machine(index).disk();
+      disk.SetCapacity(static_cast<std::uint64_t>(factor * disk.GetUsedBytes()));
+    }
+    world_.RunFor(10s);
+  }
+
   SimCluster cluster_{{.node_count = 5}};
   SimulatedWorld& world_ = cluster_.world();
   SimClient& client_ = cluster_.AddClient();
@@ -92,24 +101,35 @@ TEST_F(ChangeWindowTest, LogsTheClockOnlyForWindowsAndSharesItsEntries) {
   EXPECT_EQ(world_.GetProbeCount("changes.clock_proposed"), entry_count);
 }
 
-TEST_F(ChangeWindowTest, LogsNoClockWhileTheDisksAreFull) {
-  const auto set_capacity = [this](double factor) {
-    for (std::size_t index = 0; index < 5; ++index) {
-      SimulatedDisk& disk = cluster_.machine(index).disk();
-      disk.SetCapacity(static_cast<std::uint64_t>(factor * disk.GetUsedBytes()));
-    }
-    world_.RunFor(10s);
-  };
-  for (int round = 0; round < 2; ++round) {  // The clock is 0 in the first.
-    set_capacity(1.2);
-    ASSERT_EQ(client_.Put("key", "value").code(), StatusCode::kDiskFull);
-    const std::uint64_t entry_count = world_.GetProbeCount("changes.clock_proposed");
-    ExpectExactWindow(mirror_);
-    ASSERT_TRUE(client_.Erase(fmt::format("key{:06}", round)).ok());
-    EXPECT_EQ(world_.GetProbeCount("changes.clock_proposed"), entry_count);
-    set_capacity(1000);
-    ExpectExactWindow(mirror_);
+TEST_F(ChangeWindowTest, LogsFewClocksAndRepeatsNothingWhileTheDisksAreFull) {
+  ASSERT_TRUE(PutRecords(client_, {.record_count = 300, .value_bytes = 10'000}).ok());
+  world_.RunFor(3min);  // Compaction and balancing would free space.
+  SetDiskCapacity(1.2);
+  ASSERT_EQ(client_.Put("key", "value").code(), StatusCode::kDiskFull);
+  const KeyRange range = KeyRange::ForKey("key000000");  // Of one group.
+  ChangeMirror mirror(client_, {.from = range.low, .to = range.high});
+  for (int count = 0; count < 300; ++count) {
+    ASSERT_TRUE(mirror.ApplyWindow().ok());
+    world_.RunFor(100ms);
   }
+  EXPECT_LT(world_.GetProbeCount("changes.clock_proposed"), 100);
+  ASSERT_TRUE(client_.Erase(range.low).ok());
+  for (const std::size_t expected_count : {1, 0}) {
+    world_.RunFor(100ms);
+    ExpectExactWindow(mirror);
+    EXPECT_EQ(mirror.counts().erased.size(), expected_count);
+  }
+}
+
+TEST_F(ChangeWindowTest, FirstWindowNeedsNoLogSpace) {
+  SetDiskCapacity(1);
+  for (int count = 0; client_.Erase(std::string(1000, 'x')).ok(); ++count) ASSERT_LT(count, 10000);
+  world_.RunFor(10s);
+  ExpectExactWindow(mirror_);
+  ASSERT_EQ(world_.GetProbeCount("changes.clock_raised"), 0);
+  SetDiskCapacity(1000);
+  ASSERT_TRUE(client_.Erase("key000000").ok());
+  ExpectExactWindow(mirror_);
 }
 
 TEST_F(ChangeWindowTest, OneWrongClockRepeatsNothing) {

@@ -16,6 +16,8 @@ constexpr Duration kSampleInterval = milliseconds(1000);
 constexpr Duration kSampleTimeout = milliseconds(500);
 constexpr Duration kMaxSampleAge = 5 * kSampleInterval;
 constexpr CommitTime kMaxAgreeingOffsetMs = 1000;
+constexpr Duration kFullDiskTimeout = milliseconds(300);  // The log itself may be full.
+constexpr int kFullDiskBackoffDivisor = 8;
 constexpr std::size_t kMaxCalls = 4096;
 
 CommitTime ToCommitTime(std::uint64_t time_us) { return std::min(time_us / 1000, kMaxCommitTime); }
@@ -34,10 +36,14 @@ void ClockLogger::AdvanceClock(Callback<Result<CommitTime>> done) {
         std::move(done), MakeError(StatusCode::kUnavailable,
                                    "the group has not logged the upgrade, or has too many calls"));
   }
-  // The rest of the log is for the erasures that free the disk. The old clock only repeats records.
-  if (context_.IsAnyDiskFull()) {
+  if (!context_.IsAnyDiskFull()) {
+    disk_full_time_.reset();
+  } else if (!IsProposalDueOnFullDisk()) {
     return context_.host.DeferCallback(std::move(done),
                                        Result<CommitTime>(context_.state.commit_time));
+  } else if (!full_disk_timer_) {
+    full_disk_timer_ = context_.host.runtime.Schedule(
+        kFullDiskTimeout, [this] { CompleteCalls(context_.state.commit_time); });
   }
   calls_.push_back(std::move(done));
   SampleMemberClocks();
@@ -94,6 +100,16 @@ std::vector<CommitTime> ClockLogger::ListWallTimes(Duration max_sample_age) cons
   return times;
 }
 
+// The rest of the log is for the erasures that free the disk. So an entry follows only a change,
+// which windows would otherwise repeat, or an interval that grows with the disk's time as full.
+bool ClockLogger::IsProposalDueOnFullDisk() {
+  const TimePoint now = context_.host.runtime.Now();
+  if (!disk_full_time_) disk_full_time_ = now;
+  if (is_proposing_) return now - proposal_time_ < kFullDiskTimeout;
+  return context_.state.commit_time == 0 || has_changes_ ||
+         now - proposal_time_ >= (now - *disk_full_time_) / kFullDiskBackoffDivisor;
+}
+
 void ClockLogger::ProposeIfDue() {
   if (calls_.empty() || is_proposing_) return;
   Runtime& runtime = context_.host.runtime;
@@ -107,13 +123,16 @@ void ClockLogger::ProposeIfDue() {
     return CompleteCalls(MakeError(StatusCode::kUnavailable, "no member has stated its clock"));
   }
   is_proposing_ = true;
+  has_changes_ = false;
+  proposal_time_ = runtime.Now();
   next_proposal_time_ = runtime.Now() + kMinProposalInterval;
   // Even while it is ahead of the wall clocks, each window must be able to pass the last one.
   const wire::BucketCommand command =
       MakeClockCommand(std::max(times[(times.size() - 1) / 2], context_.state.commit_time + 1));
   context_.proposer.Propose(command, guard_.Wrap([this](const Status& status) {
     is_proposing_ = false;
-    status.ok() ? CompleteCalls(context_.state.commit_time) : CompleteCalls(MakeError(status));
+    status.ok() || full_disk_timer_ ? CompleteCalls(context_.state.commit_time)
+                                    : CompleteCalls(MakeError(status));
   }));
   runtime.HitProbe("changes.clock_proposed");
 }
@@ -148,6 +167,7 @@ wire::BucketCommand ClockLogger::MakeClockCommand(CommitTime time) const {
 }
 
 void ClockLogger::CompleteCalls(const Result<CommitTime>& result) {
+  full_disk_timer_.reset();
   for (auto& done : std::exchange(calls_, {})) context_.host.DeferCallback(std::move(done), result);
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "bucket/leader/leader_context.h"
@@ -19,8 +20,10 @@ class ClockLogger {
   ~ClockLogger();
 
   // `done` is deferred, and receives the clock once an entry has raised it. Calls share an entry.
-  // While a member's disk is full, it receives the current clock, which may be 0.
+  // While a member's disk is full, it may receive the old clock instead, even if that is 0.
   void AdvanceClock(Callback<Result<CommitTime>> done);
+  // Call for each applied change of a record.
+  void RecordChange() { has_changes_ = true; }
   // Raises the clock to the members' wall time, which exceeds the cursors of a log that all members
   // have lost. `done` runs once that entry is appended or not needed, possibly inline. It receives
   // an error only after this object's destruction.
@@ -39,6 +42,7 @@ class ClockLogger {
 
   // Ascending. Includes this node's.
   std::vector<CommitTime> ListWallTimes(Duration max_sample_age) const;
+  bool IsProposalDueOnFullDisk();
   void ProposeIfDue();
   void ProposeWallTimeIfDue();
   wire::BucketCommand MakeClockCommand(CommitTime time) const;
@@ -52,6 +56,10 @@ class ClockLogger {
   TimePoint next_proposal_time_ = TimePoint::min();
   bool is_proposing_ = false;
   std::unique_ptr<Timer> timer_;
+  TimePoint proposal_time_;
+  bool has_changes_ = false;  // Since `proposal_time_`.
+  std::optional<TimePoint> disk_full_time_;
+  std::unique_ptr<Timer> full_disk_timer_;         // Ends `calls_`.
   std::vector<Callback<Status>> wall_time_calls_;  // One per term, and per delivery of a decision.
   std::unique_ptr<Timer> wall_time_retry_timer_;
   CallbackGuard guard_;

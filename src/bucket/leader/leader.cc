@@ -164,6 +164,7 @@ void Leader::ProposeRecoveryStep(wire::BucketCommand command, Callback<Status> d
 }
 
 void Leader::OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation) {
+  clock_logger_.RecordChange();
   if (bucket.attempt != 0) {
     // Without a driver, the snapshot is not pinned yet and will include the mutation.
     const auto driver = drivers_.find(bucket.attempt);
