@@ -12,9 +12,11 @@ A logged `insert` whose existence check needs the block cannot be applied by any
 checked its cache before logging one, so an insert that was the first to find the damage still stopped the group. Now every leader [reads before logging](../segment-parity.md#reads-before-logging),
 and most damage is rebuilt from parity.
 
-**Remainder:** The partitions that are compacted together with the block keep their runs. If the leader can read an insert's block, the followers have lost it beyond the parity, and
-the leader has such damage elsewhere, the followers can neither apply the insert nor be repaired. Writes stop when that leader does, or once 64 MiB are unapplied. Logging the leader's comparison would end that for
-stored keys, but it holds only if no unapplied range erasure or expiry covers the key, and needs a new log format. It was not built.
+If the leader could read an insert's block, the followers had lost it beyond the parity, and the leader had such damage elsewhere, the followers could neither apply the insert nor be repaired.
+From the cluster version 0.8, a leader that knows of its damage logs whether the stored value is equal, in two flags of the mutation's first byte. It does so only if no unapplied entry may change the key.
+
+**Remainder:** The partitions that are compacted together with the block keep their runs. An insert has no such flag if its leader finds the damage only later, or if a command or an overwrite of the key is unapplied.
+Writes then stop when that leader does, or once 64 MiB are unapplied. Flagging on every leader would close the first case. It was not done, because `salvage` recovers the value of an unflagged insert whose block is lost.
 
 **Rejected:** Failing that insert when it is applied. An unreachable intact replica may have applied it already, and answered the client, so the replicas would diverge.
 
@@ -24,4 +26,4 @@ stored keys, but it holds only if no unapplied range erasure or expiry covers th
 Recovery, which its manual calls lossy.
 
 **Tests:** `DegradedDiskTest.WritesSucceedIfCompactionNeedsABlockThatNoReplicaCanRepair`, `InsertIntoABlockThatIsKnownToBeDamagedFailsAlone` and
-`InsertThatNeedsABlockThatNoReplicaCanRepairBlocksNoOtherWrite`. `InsertThatOnlyADamagedLeaderCanCheckBlocksNoOtherWrite` is the expected failure.
+`InsertThatNeedsABlockThatNoReplicaCanRepairBlocksNoOtherWrite`. `DamagedLeaderTest` covers the flags, and `InsertBeforeTheLeaderFindsItsDamageBlocksNoOtherWrite` is the expected failure.

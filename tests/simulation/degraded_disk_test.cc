@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
+#include <random>
 
 #include "simulation/harness/route_load.h"
 #include "simulation/harness/scenario_steps.h"
@@ -178,25 +179,89 @@ TEST(DegradedDiskTest, InsertThatNeedsABlockThatNoReplicaCanRepairBlocksNoOtherW
   EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
-TEST(DegradedDiskTest, InsertThatOnlyADamagedLeaderCanCheckBlocksNoOtherWrite) {
-  SimCluster cluster({.settings = {}});
-  SimClient& client = cluster.AddClient({.timeout = 30s});
-  ASSERT_TRUE(cluster.Initialize().ok());
-  ASSERT_TRUE(PutRecords(client, {.record_count = 20, .value_bytes = 1000}).ok());
-  cluster.world().RunFor(2min);  // A checkpoint moves the records into segment files.
-  const std::vector<std::size_t> nodes = cluster.FindReplicaNodes("key");
+// The leader, `nodes[0]`, loses later keys instead.
+void DamageFirstKeysExceptOnLeader(SimCluster& cluster, const std::vector<std::size_t>& nodes) {
   for (const std::size_t node : nodes) {
     SimulatedDisk& disk = cluster.machine(node).disk();
     for (const std::string& path : disk.ListFiles(".seg")) {
       FlipBitAndItsParity(disk, path, node == nodes[0] ? 15'000 : 500);
     }
   }
-  cluster.world().RunFor(3min);  // The scrubber finds the damage.
-  cluster.FindLeader("key")->replica().TransferLeadership(cluster.node_id(nodes[0]));
-  cluster.world().RunFor(2s);
+}
+
+// Only the leader can read the first keys, and it has lost others.
+class DamagedLeaderTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster.Initialize().ok());
+    ASSERT_TRUE(PutRecords(client, {.record_count = 20, .value_bytes = 1000}).ok());
+    cluster.world().RunFor(2min);  // A checkpoint moves the records into segment files.
+    nodes = cluster.FindReplicaNodes("key");
+    DamageFirstKeysExceptOnLeader(cluster, nodes);
+    cluster.world().RunFor(3min);  // The scrubber finds the damage.
+    cluster.FindLeader("key")->replica().TransferLeadership(cluster.node_id(nodes[0]));
+    cluster.world().RunFor(2s);
+  }
+
+  SimCluster cluster{{.settings = {}}};
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  std::vector<std::size_t> nodes;
+};
+
+TEST_F(DamagedLeaderTest, InsertThatOnlyItCanCheckBlocksNoOtherWrite) {
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_EQ(client.Insert("key000000", "value").code(), StatusCode::kAlreadyExists);
+  }
+  ASSERT_EQ(client.Insert("key000000", client.Get("key000000").value()).ToString(), "ok");
+  cluster.machine(nodes[0]).Crash();
+  EXPECT_EQ(client.Put("other", "value").ToString(), "ok");
+}
+
+TEST_F(DamagedLeaderTest, InsertBehindAnUnappliedErasureStoresItsValue) {
+  ASSERT_TRUE(client.Put("z", "old").ok());
+  for (const std::size_t node : nodes) cluster.machine(node).disk().SetLatency(50ms, 50ms);
+  client.core().EraseRange({{"z", "zz"}}, [](const Status& /*status*/) {});
+  cluster.world().RunFor(20ms);
+  EXPECT_EQ(client.Insert("z", "new").ToString(), "ok");
+  EXPECT_EQ(client.Get("z"), "new");
+}
+
+TEST_F(DamagedLeaderTest, LoggedComparisonsHoldAmongConcurrentWrites) {
+  std::mt19937_64 random(1);
+  std::vector<SimClient*> clients(4);
+  for (SimClient*& writer : clients) writer = &cluster.AddClient();
+  int pending_count = 0;
+  for (int step = 0; step < 600; ++step) {
+    const auto kind = static_cast<Mutation::Kind>(
+        random() % 2 == 0 ? random() % 3 : ToInteger(Mutation::Kind::kInsert));
+    ++pending_count;
+    clients[random() % clients.size()]->StartWrite(
+        {{kind, fmt::format("z{}", random() % 3),
+          kind == Mutation::Kind::kErase ? "" : std::to_string(step)}},
+        [&pending_count](const std::vector<Status>& /*statuses*/) { --pending_count; });
+    cluster.world().RunFor(random() % 2000 * 1us);
+  }
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return pending_count == 0; }));
+  EXPECT_GT(cluster.world().GetProbeCount("bucket.logged_comparison_applied"), 0);
+  EXPECT_TRUE(cluster.CheckHistory().ok()) << cluster.CheckHistory().ToString();
+}
+
+// The leader learns of its damage only after it has logged the insert.
+TEST(DegradedDiskTest, InsertBeforeTheLeaderFindsItsDamageBlocksNoOtherWrite) {
+  SimCluster cluster({.settings = {}});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  ASSERT_TRUE(PutRecords(client, {.record_count = 20, .value_bytes = 1000}).ok());
+  cluster.world().RunFor(2min);
+  const std::vector<std::size_t> nodes = cluster.FindReplicaNodes("key");
+  DamageFirstKeysExceptOnLeader(cluster, nodes);
   ASSERT_EQ(client.Insert("key000000", "value").code(), StatusCode::kAlreadyExists);
+  cluster.world().RunFor(3min);
   cluster.machine(nodes[0]).Crash();
   const Status status = client.Put("other", "value");
+  ASSERT_TRUE(status.ok() || status.code() == StatusCode::kUnavailable ||
+              status.code() == StatusCode::kOutcomeUnknown)
+      << status.ToString();
   EXPECT_KNOWN_BUG("unrepairable-block-stops-writes", status.ok()) << status.ToString();
 }
 

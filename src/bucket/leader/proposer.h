@@ -19,6 +19,7 @@ class Proposer {
   void Propose(const wire::BucketCommand& command, Callback<Status> done,
                std::string_view payload = {});
   void OnCommandApplied(LogPosition position, Status result);
+  bool HasUnappliedCommand() const { return !proposals_.empty(); }
 
  private:
   struct Proposal {

@@ -19,6 +19,7 @@ void WriteEntry::AddMutation(MutationView mutation) {
   mutations_.push_back({storage::HashFilterKey(mutation.key), bytes_.size(),
                         is_insert ? Lookup::State::kNotCached : Lookup::State::kFound});
   mutations_.back().has_blocks = mutation.HasBlocks();
+  mutations_.back().is_insert = is_insert;
   mutation.is_key_absent = false;
   AppendMutation(bytes_, mutation);
 }
@@ -62,7 +63,8 @@ std::vector<std::size_t> WriteEntry::LookUpInserts(const GroupState& state) {
 // One lookup here replaces one on each replica. Its result holds at the mutation's log position if
 // no unapplied entry has the key. A bucket cannot leave and return in unapplied entries, because
 // its return starts only after its departure was applied.
-void WriteEntry::FlagAbsentKeys(UnappliedKeys& unapplied_keys) {
+bool WriteEntry::FlagAbsentKeys(UnappliedKeys& unapplied_keys) {
+  bool has_unflagged_insert = false;
   for (const EncodedMutation& mutation : mutations_) unapplied_keys.Prefetch(mutation.key_hash);
   for (std::size_t index = 0; index < mutations_.size(); ++index) {
     const EncodedMutation& mutation = mutations_[index];
@@ -73,8 +75,11 @@ void WriteEntry::FlagAbsentKeys(UnappliedKeys& unapplied_keys) {
         !IsBugPlanted("insert_ignores_unapplied_writes");
     if (mutation.state == Lookup::State::kAbsent && mutation.is_owned && !may_change) {
       bytes_[mutation.offset] |= kKeyAbsentFlag;
+    } else {
+      has_unflagged_insert |= mutation.is_insert;
     }
   }
+  return has_unflagged_insert;
 }
 
 void WriteEntry::RemoveRefusedMutations() {

@@ -27,7 +27,8 @@ class WriteEntry {
   void MarkKeyStored(std::size_t index) { mutations_[index].state = Lookup::State::kFound; }
   // Adds the entry's keys to `unapplied_keys`, and flags the inserts whose keys are absent at its
   // log position. Call it right after LookUpInserts, and propose the entry right after it.
-  void FlagAbsentKeys(UnappliedKeys& unapplied_keys);
+  // Returns whether some insert got no flag.
+  bool FlagAbsentKeys(UnappliedKeys& unapplied_keys);
 
   // Takes effect at RemoveRefusedMutations, which invalidates the indexes.
   void RefuseMutation(std::size_t index, const MutationStatus& status) {
@@ -39,6 +40,7 @@ class WriteEntry {
   std::vector<PendingWrite> Reset(std::size_t max_capacity_bytes);
 
   const std::string& bytes() const { return bytes_; }
+  std::string& mutable_bytes() { return bytes_; }  // Only for flags.
   std::span<PendingWrite> writes() { return writes_; }
   std::size_t mutation_count() const { return mutations_.size(); }
   MutationView GetMutation(std::size_t index) const;
@@ -51,6 +53,7 @@ class WriteEntry {
     Lookup::State state = Lookup::State::kNotCached;
     bool is_owned = false;  // Whether the group had the key's bucket at that lookup.
     bool has_blocks = false;
+    bool is_insert = false;
   };
 
   std::string bytes_;

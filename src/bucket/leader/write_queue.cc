@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "bucket/leader/block_planner.h"
+#include "bucket/leader/stored_key_flags.h"
 
 namespace rpstore::bucket {
 namespace {
@@ -277,7 +278,7 @@ void WriteQueue::ProposeSealedEntries() {
 
 void WriteQueue::ProposeEntry(WriteEntry& entry) {
   unapplied_keys_.StartEntry(proposed_.size());
-  entry.FlagAbsentKeys(unapplied_keys_);
+  if (entry.FlagAbsentKeys(unapplied_keys_)) FlagStoredKeysIfDamaged(entry);
   // The log retains the entry, so it gets a copy of the exact size and the buffer is reused.
   Slice bytes(entry.bytes());
   const Result<LogPosition> position = context_.replica.Propose(bytes, Urgency::kNormal);
@@ -292,6 +293,20 @@ void WriteQueue::ProposeEntry(WriteEntry& entry) {
     write.DecideRemaining({position.error().code(), position.error().message().c_str()});
     SendReply(write);
   }
+}
+
+// A follower that has lost an insert's block cannot be repaired from a damaged leader, and could
+// apply no later entry.
+void WriteQueue::FlagStoredKeysIfDamaged(WriteEntry& entry) {
+  if (context_.state.cluster_version < ClusterVersion::kRelease08 ||
+      context_.proposer.HasUnappliedCommand() || !context_.replica.GetStatus().damaged) {
+    return;
+  }
+  std::vector<std::string_view> unapplied_entries;
+  unapplied_entries.reserve(proposed_.size());
+  for (const ProposedEntry& proposed : proposed_)
+    unapplied_entries.push_back(proposed.bytes.view());
+  FlagStoredKeys(*context_.state.store, unapplied_entries, entry.mutable_bytes());
 }
 
 void WriteQueue::OnEntryApplied(LogPosition position, const Slice& entry,

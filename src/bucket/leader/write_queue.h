@@ -83,6 +83,7 @@ class WriteQueue {
   void RefuseMisdirectedSealedMutations();
   void ProposeSealedEntries();
   void ProposeEntry(WriteEntry& entry);
+  void FlagStoredKeysIfDamaged(WriteEntry& entry);
 
   void AnswerOrHoldWrites(std::span<PendingWrite> writes, const Slice& entry,
                           std::span<const MutationOutcome> outcomes);

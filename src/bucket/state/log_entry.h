@@ -27,6 +27,9 @@ inline constexpr std::uint8_t kEndOfRequest = 0xFF;
 // Added to the kind, which is the first byte of a mutation.
 inline constexpr std::uint8_t kKeyAbsentFlag = 0x10;
 inline constexpr std::uint8_t kHasSlotsFlag = 0x20;  // The mutation ends with its slot mask.
+// The insert's key is stored at this position of the log. They need the cluster version 0.8.
+inline constexpr std::uint8_t kValueEqualFlag = 0x40;
+inline constexpr std::uint8_t kValueDiffersFlag = 0x80;
 
 // The fields of a wire::WriteRequest that deduplication needs.
 struct RequestStamp {
@@ -49,6 +52,7 @@ struct MutationView {
   // The leader has established that the key of this insert is absent at this position of the log.
   bool is_key_absent = false;
   SlotMask slots;
+  std::uint8_t comparison_flag = 0;  // kValueEqualFlag, kValueDiffersFlag or 0. Only read.
 
   static MutationView FromWire(const wire::Mutation& mutation) {
     return {mutation.kind(),  mutation.sequence(),     mutation.key(),
@@ -68,10 +72,12 @@ void AppendMutation(std::string& output, const MutationView& mutation);
 // Returns false after kEndOfRequest or the end of the input.
 inline bool ReadMutation(format::ByteReader& reader, MutationView& mutation) {
   const std::uint8_t tag = reader.ReadByte();
-  const std::uint8_t kind = tag & ~(kKeyAbsentFlag | kHasSlotsFlag);
+  const std::uint8_t kind =
+      tag & ~(kKeyAbsentFlag | kHasSlotsFlag | kValueEqualFlag | kValueDiffersFlag);
   if (kind > wire::Mutation::PUT_BLOCKS) return false;
   mutation.kind = static_cast<wire::Mutation::Kind>(kind);
   mutation.is_key_absent = (tag & kKeyAbsentFlag) != 0;
+  mutation.comparison_flag = tag & (kValueEqualFlag | kValueDiffersFlag);
   mutation.sequence = reader.ReadVarint();
   mutation.key = reader.ReadSizedBytes();
   mutation.value = reader.ReadSizedBytes();

@@ -222,6 +222,10 @@ std::optional<WriteApplier::Comparison> WriteApplier::CompareWithCached(std::str
 
 std::optional<WriteApplier::Comparison> WriteApplier::CompareWithStored(
     const MutationView& insert) {
+  if (insert.comparison_flag != 0) [[unlikely]] {
+    runtime_.HitProbe("bucket.logged_comparison_applied");
+    return insert.comparison_flag == kValueEqualFlag ? Comparison::kEqual : Comparison::kDifferent;
+  }
   if (!loaded_comparison_) [[likely]] {
     if (const auto comparison = CompareWithCached(insert.key, insert.value)) return comparison;
     state_.store->LoadKey(insert.key,
@@ -241,7 +245,8 @@ void WriteApplier::PrefetchInserts(format::ByteReader reader) {
     MutationView mutation;
     if (!ReadMutation(reader, mutation)) {
       ReadStamp(reader);
-    } else if (mutation.kind == wire::Mutation::INSERT && !mutation.is_key_absent) {
+    } else if (mutation.kind == wire::Mutation::INSERT && !mutation.is_key_absent &&
+               mutation.comparison_flag == 0) {
       const Lookup lookup = state_.store->FindCached(mutation.key);
       if (lookup.is_cache_full) break;
       if (lookup.state != Lookup::State::kNotCached) continue;
