@@ -461,8 +461,7 @@ void RaftReplica::UpdateWitness() {
   const Verification& verification = raft_.verification();
   if (verification == witness_verification_) return;
   witness_verification_ = verification;
-  context_.witness->SetVerified(group_, !verification.IsEmpty(), checkpointer_.wal_sequence());
-  context_.witness->SetVerification(group_, verification);
+  context_.witness->SetVerification(group_, verification, checkpointer_.wal_sequence());
   if (raft_.verified()) context_.runtime.HitProbe("group.verified");
 }
 

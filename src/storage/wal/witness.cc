@@ -168,14 +168,19 @@ void Witness::SetVerified(GroupId group, bool verified, WalSequence checkpoint_s
   *slot = verified ? group : GroupId{};
 }
 
-void Witness::SetVerification(GroupId group, const Verification& verification) {
-  const auto* slot = FindSlot(*file_, group);
-  if (slot == nullptr) return;
+// A bit without a verification stands for the founding one, so the bit is stored last.
+void Witness::SetVerification(GroupId group, const Verification& verification,
+                              WalSequence checkpoint_sequence) {
+  if (IsVerified(group)) checkpoint_sequence = GetCheckpointSequence(group);
+  SetVerified(group, false);
+  std::atomic<GroupId>* slot = FindSlot(*file_, GroupId{});
+  if (slot == nullptr || verification.IsEmpty()) return;
+  GetCheckpointSlot(*file_, slot) = checkpoint_sequence;
   VerificationLayout::Slot& stored = GetVerificationSlot(*file_, *verification_file_, slot);
-  stored.incarnation = Incarnation{};
   stored.term = verification.position.term;
   stored.index = verification.position.index;
   stored.incarnation = verification.incarnation;
+  *slot = group;
 }
 
 Verification Witness::GetVerification(GroupId group) const {

@@ -40,8 +40,11 @@ class Witness {
   std::vector<GroupId> ListVerifiedGroups() const;
   // Clear the bit before resetting or deleting a replica.
   void SetVerified(GroupId group, bool verified, WalSequence checkpoint_sequence = 0);
+  // Sets the group's bit together with `verification`, or clears it if that is empty. A kill during
+  // the call leaves the bit clear. `checkpoint_sequence` is ignored if the bit was set.
+  void SetVerification(GroupId group, const Verification& verification,
+                       WalSequence checkpoint_sequence = 0);
   // The value lasts only while the group's bit is set. It is empty if none has been stored since.
-  void SetVerification(GroupId group, const Verification& verification);
   Verification GetVerification(GroupId group) const;
   // Records the sequence in the durable checkpoint of `group`. Call it before releasing the records
   // that the checkpoint covers. It lasts only while the group's bit is set.

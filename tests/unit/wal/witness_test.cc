@@ -21,6 +21,18 @@ TEST_F(WitnessTest, ProcessCrashKeepsOnlyTheBitsThatWereSet) {
   EXPECT_FALSE(witness->IsVerified(kSecondGroup));
 }
 
+TEST_F(WitnessTest, OneCallStoresTheBitAndItsVerification) {
+  const Verification first{{Term{2}, LogIndex{3}}, Incarnation{4}};
+  const Verification second{{Term{5}, LogIndex{6}}, Incarnation{7}};
+  witness->SetVerification(kSecondGroup, first, /*checkpoint_sequence=*/8);
+  EXPECT_EQ(witness->GetVerification(kSecondGroup), first);
+  witness->SetVerification(kSecondGroup, second, /*checkpoint_sequence=*/9);
+  EXPECT_EQ(witness->GetVerification(kSecondGroup), second);
+  EXPECT_EQ(witness->GetCheckpointSequence(kSecondGroup), 8);
+  witness->SetVerification(kSecondGroup, {});
+  EXPECT_FALSE(witness->IsVerified(kSecondGroup));
+}
+
 // A failed sync ends a start at the same point as a kill during that sync.
 TEST_F(WitnessTest, StartsThatEndDuringASyncKeepTheBits) {
   AppendAndSync(kFirstGroup, "x");
