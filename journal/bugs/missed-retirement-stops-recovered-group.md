@@ -24,6 +24,9 @@ On real processes, five groups of the survivor had retired. After the missed nod
 - One that 0.6.0 or an unfinalized 0.7.0 wrote. 0.6.0 recognized only the highest version and position, and no record of the generation is left. 0.8.0 refuses such nodes, and so always names the generation.
 - One that followed an earlier recovery, if the later recovery missed that too. Both then chose the same generation.
 
+Two further fixes were not built. Recoveries could start at a high generation, and an old tombstone be read as the one below; `salvage` and its runbook print and compare generations, and would change with it.
+A generation could also come from the date, which separates only recoveries of different days.
+
 **Recovery.** Each replica retains a `retired` copy, which stays because the cluster has dead nodes. `repair` recreates the ranges, and `restore` of the salvaged copy refills them.
 
 **Peers.** TiKV's Online Unsafe Recovery excludes the case by its precondition: the operator must name all stores that cannot be recovered, and those must not restart (its page in the TiDB manual).
