@@ -13,6 +13,6 @@ An absent key below it that only a hull covers is a [lost record](restore-revive
 
 **Cost:** With `retention`, followers get `lost` instead of `erase` for most hulls that span routes. After a mistaken cutoff, that holds for the keys below it for good.
 
-**Remainder:** Nodes of 0.7.0 state no cutoff, and their runs have none. A lowered cutoff is stored only once the upgrade is finalized.
+**Remainder:** Nodes of 0.7.0 state no cutoff, and their runs have none.
 
 **Test:** `test_many_erasures_leave_the_expired_records_in_the_chain`.

@@ -7,7 +7,7 @@
 **Cause:** If the copy had no clock, [the reread](reverted-group-hides-changes.md) was reported as a hull of erasures. If it had one, nothing was reread.
 
 **Fix:** A cursor from a lost log lies between the copy's clock and the restart. So each clock entry states the age of the leader's replica, and the buckets record the times between the old clock and that replica's start. A window whose cursor lies in such a gap reports them as `lost`.
-An ordinary restart leaves a gap too, but no cursor in it. Gaps follow splits, merges and handoffs, and need cluster version 0.8.
+An ordinary restart leaves a gap too, but no cursor in it. Gaps follow splits, merges and handoffs.
 
 | Rejected | Why |
 |---|---|

@@ -14,8 +14,8 @@ using namespace std::chrono_literals;
 
 // `mirror_` follows the keys below "m", which start in `followed_group_`. The other keys start in
 // `other_group_`, which shares no node with it. The parameters give the other and the followed
-// group a clock that is a minute below the mirror's cursor, instead of 0.
-class RevertedWindowTest : public testing::TestWithParam<std::tuple<bool, bool>> {
+// group a clock that is a minute below the mirror's cursor, instead of 0, and finalize the upgrade.
+class RevertedWindowTest : public testing::TestWithParam<std::tuple<bool, bool, bool>> {
  protected:
   void SetUp() override {
     ASSERT_TRUE(cluster_.Initialize().ok());
@@ -70,7 +70,7 @@ class RevertedWindowTest : public testing::TestWithParam<std::tuple<bool, bool>>
     EXPECT_EQ(cluster_.CheckReplicasAgree().ToString(), "ok");
   }
 
-  SimCluster cluster_{{.node_count = 12}};
+  SimCluster cluster_{{.node_count = 12, .starts_finalized = std::get<2>(GetParam())}};
   SimulatedWorld& world_ = cluster_.world();
   SimClient& client_ = cluster_.AddClient();
   ChangeMirror mirror_{client_, {.to = "m"}};
@@ -159,8 +159,10 @@ TEST_P(RevertedWindowTest, PowerLossBetweenWindowsIsNoLoss) {
 }
 
 INSTANTIATE_TEST_SUITE_P(GroupsWithoutAndWithClock, RevertedWindowTest,
-                         testing::Values(std::tuple(false, false), std::tuple(true, false),
-                                         std::tuple(true, true)));
+                         testing::Values(std::tuple(false, false, true),
+                                         std::tuple(true, false, true),
+                                         std::tuple(true, true, true),
+                                         std::tuple(true, true, false)));
 
 }  // namespace
 }  // namespace rpstore

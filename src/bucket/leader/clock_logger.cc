@@ -159,10 +159,7 @@ void ClockLogger::ProposeWallTimeIfDue() {
 wire::BucketCommand ClockLogger::MakeClockCommand(CommitTime time) const {
   wire::BucketCommand command;
   command.set_commit_time(time);
-  if (context_.state.commit_time == 0 ||
-      context_.state.cluster_version >= ClusterVersion::kRelease08) {
-    command.set_history_age_ms(context_.GetHistoryAgeMs());
-  }
+  command.set_history_age_ms(context_.GetHistoryAgeMs());
   return command;
 }
 

@@ -216,11 +216,9 @@ void HandoffDriver::DeliverDecision() {
   decision.set_committed(committed);
   decision.set_commit_time(GetHandoff().commit_time);
   decision.set_untracked_time(GetHandoff().untracked_time);
-  if (context_.state.cluster_version >= ClusterVersion::kRelease08) {
-    const std::vector<CommitTime>& gaps = GetHandoff().clock_gaps.bounds();
-    decision.mutable_clock_gaps()->Add(gaps.begin(), gaps.end());
-    decision.set_past_cutoff_us(context_.state.past_cutoff_us);
-  }
+  const std::vector<CommitTime>& gaps = GetHandoff().clock_gaps.bounds();
+  decision.mutable_clock_gaps()->Add(gaps.begin(), gaps.end());
+  decision.set_past_cutoff_us(context_.state.past_cutoff_us);
   command.set_history_age_ms(context_.GetHistoryAgeMs());
   *decision.mutable_retention() = EncodeRetention(GetHandoff().retention);
   CallTarget(std::move(command), {}, kCallTimeout, [this](const Status& status) {

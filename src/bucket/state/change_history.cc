@@ -61,7 +61,6 @@ std::uint64_t HashChangeHistory(const GroupState& state, std::uint64_t hash) {
       const std::uint64_t flags = (removal.is_lost ? 1 : 0) + (removal.is_joined ? 2 : 0);
       hash = ComputeRegionChecksum({removal.range, removal.slots}, hash + 4 * removal.time + flags);
     }
-    for (const CommitTime bound : bucket.clock_gaps.bounds()) hash = 31 * hash + bound;
   }
   return hash + state.commit_time;
 }

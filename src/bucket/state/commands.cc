@@ -178,7 +178,7 @@ Status ApplyCommand(ApplyContext& context, const wire::BucketCommand& command,
   const CommitTime previous_time = state.commit_time;
   RP_RETURN_IF_ERROR(DispatchCommand(context, command, payload));
   if (command.recovery_time() != 0) RecordLoss(context, command.recovery_time());
-  // A leader from before cluster version 0.8 states the age only with the first clock entry.
+  // Compatibility with 0.7.0: its leaders state the age only with the first clock entry.
   if (previous_time == 0 || (command.has_commit_time() && command.has_history_age_ms())) {
     RecordClockRise(state, KeyRange::All(), previous_time, command.history_age_ms());
   }

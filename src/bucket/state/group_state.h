@@ -85,7 +85,7 @@ struct GroupState {
   ClusterVersion cluster_version = ClusterVersion::kRelease06;
   CommitTime commit_time = 0;  // The group's clock. See change_history.h.
   // The highest cutoff that has applied to the group's keys, under any setting and in any group.
-  // Only windows read it, so it does not matter that it is not stored before cluster version 0.8.
+  // Only windows read it, so it does not matter that 0.7.0 drops it.
   std::uint64_t past_cutoff_us = 0;
   bool has_owned_keys = false;
   bool retired = false;

@@ -138,10 +138,8 @@ wire::BucketCheckpoint EncodeState(const GroupState& state) {
     if (state.commit_time != 0) checkpoint.add_untracked_times(bucket.untracked_time);
   }
   checkpoint.set_commit_time(state.commit_time);
-  if (state.cluster_version >= ClusterVersion::kRelease08) {
-    if (state.commit_time != 0) EncodeClockGaps(state, checkpoint);
-    checkpoint.set_past_cutoff_us(state.past_cutoff_us);
-  }
+  if (state.commit_time != 0) EncodeClockGaps(state, checkpoint);
+  checkpoint.set_past_cutoff_us(state.past_cutoff_us);
   EncodeBuckets(state.withheld.buckets(), *checkpoint.mutable_withheld());
   checkpoint.set_recovering(state.recovering);
   checkpoint.set_recovery_count(state.recovery_count);

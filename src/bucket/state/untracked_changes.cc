@@ -4,14 +4,6 @@
 #include <optional>
 
 namespace rpstore::bucket {
-namespace {
-
-// Compatibility with 0.7.0: its replicas keep only `untracked_time`.
-bool HasClockGaps(const GroupState& state) {
-  return state.cluster_version >= ClusterVersion::kRelease08;
-}
-
-}  // namespace
 
 void RecordClockRise(GroupState& state, const KeyRange& range, CommitTime previous_time,
                      std::uint64_t history_age_ms) {
@@ -20,7 +12,7 @@ void RecordClockRise(GroupState& state, const KeyRange& range, CommitTime previo
   for (OwnedBucket& bucket : state.buckets.GetOverlapping(range)) {
     if (previous_time == 0) {
       bucket.untracked_time = std::max(bucket.untracked_time, end_time);
-    } else if (HasClockGaps(state)) {
+    } else {
       bucket.clock_gaps.AddGap(previous_time, end_time);
     }
   }
@@ -45,7 +37,7 @@ void AdoptClockGaps(ApplyContext& context, const KeyRange& range,
   }
   for (OwnedBucket& bucket : state.buckets.GetOverlapping(range)) {
     bucket.untracked_time = std::max(bucket.untracked_time, decision.untracked_time());
-    if (HasClockGaps(state)) bucket.clock_gaps.AddGaps(decision.clock_gaps());
+    bucket.clock_gaps.AddGaps(decision.clock_gaps());
   }
   RecordClockRise(state, range, decision.commit_time(), history_age_ms);
 }

@@ -12,6 +12,9 @@ namespace rpstore::bucket {
 // window with such a cursor reports them as lost. The gap that starts at 0 is a bucket's
 // `untracked_time`, and the others are its `clock_gaps`. See
 // journal/bugs/reverted-disks-drop-backed-up-records.md.
+//
+// Compatibility with 0.7.0: its replicas drop `clock_gaps`. Only windows read them, so they need no
+// cluster version, and are not hashed.
 
 // Records that the clock of `range` has just risen from `previous_time`, and that its keys cannot
 // have been reverted in the last `history_age_ms`.
