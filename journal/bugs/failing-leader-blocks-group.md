@@ -1,4 +1,4 @@
-# failing-leader-blocks-group: a leader that could not write its segment files blocked its group (partly fixed)
+# failing-leader-blocks-group: a leader that could not write its segment files blocked its group
 
 **Found by:** an independent model-run test of disks and power loss.
 
@@ -11,8 +11,8 @@ Two healthy replicas and a spare node were running.
 hands over all leaderships, because its groups share the memtable budget, and is replaced after `replace-after`. It still campaigns, since its log may be
 the only electable one. Publishing disk pressure was rejected: it would move all replicas at once after a fault of seconds.
 
-**Open:** A flush that hangs instead of failing is noticed only after 16 s. If the memtables fill meanwhile, writes end as `overloaded`. Only its duration tells it from a large flush on a
-busy disk, so a timeout below the client's 5 s would move the leaderships of healthy nodes in an overload.
+**Hanging flushes** were noticed only after 16 s, since a job's duration does not tell them from a large flush. Now the disk also counts as failing if the memtables are full and no write or sync of a segment has finished for 2 s.
+That alone left the test's writes failing for 34 s: the client kept asking the former leader for a credit, and got empty ones. A node that neither leads the group nor has a credit now answers `not_leader`. The slowest write takes 3 s.
 
 **Test:** `DegradedDiskTest.GroupAcceptsWritesIfItsLeaderCannotWriteSegmentFiles` and `StalledMemberTest.LeaderThatCannotFlushFailsNoWriteWithoutASpareNode`.
-`HungFlushTest.LeaderFailsNoWrite` is the expected failure.
+`HungFlushTest.LeaderFailsNoWrite`.

@@ -45,6 +45,9 @@ wire::PurgeProgress NodePurge::Advance() {
 }
 
 NodePurge::Wait NodePurge::AdvanceAllSteps() {
+  if (const Status status = context_.groups.CheckRemovals(); !status.ok()) {
+    return MakeError(status.AddContext("cannot delete the files of a former replica"));
+  }
   std::string waiting_for;
   for (Replica* replica : context_.groups.ListReplicas()) {
     const Wait wait = AdvanceReplica(*replica, replicas_[replica->group()]);

@@ -13,6 +13,7 @@ namespace rpstore::replication {
 namespace {
 
 constexpr std::uint32_t kCheckpointFormatVersion = 1;
+constexpr Duration kRemovalRetryDelay = std::chrono::seconds(1);
 constexpr std::string_view kStatePrefix = "state-";
 constexpr std::string_view kRetainedPrefix = "retained-";
 
@@ -29,18 +30,20 @@ Status WriteCheckpointFile(FileSystem& file_system, FileInventory& inventory,
   return inventory.Add(path);
 }
 
-Status RemoveOtherStates(FileSystem& file_system, const std::string& group_path,
-                         const std::string& used_state_directory) {
+Status RemoveOtherStates(FileSystem& file_system, UnremovedFiles& states,
+                         const std::string& group_path, const std::string& used_state_directory) {
   const auto names = file_system.ListDirectory(group_path);
   if (!names) return names.error();
+  Status first_error;
   for (const std::string& name : *names) {
     if (!name.starts_with(kStatePrefix) || name == used_state_directory ||
         std::ranges::binary_search(*names, fmt::format("{}{}", kRetainedPrefix, name))) {
       continue;
     }
-    RP_RETURN_IF_ERROR(file_system.Remove(fmt::format("{}/{}", group_path, name)));
+    Status status = states.Remove(fmt::format("{}/{}", group_path, name));
+    if (first_error.ok()) first_error = std::move(status);
   }
-  return Status::Ok();
+  return first_error;
 }
 
 }  // namespace
@@ -148,31 +151,55 @@ Status GroupDirectory::WriteCheckpointNow(const StoredReplica& stored) const {
 }
 
 Status GroupDirectory::RemoveUnusedStatesNow(const std::string& used_state_directory) const {
-  return RemoveOtherStates(runtime_.file_system(), path_, used_state_directory);
+  return RemoveOtherStates(runtime_.file_system(), *unremoved_states_, path_, used_state_directory);
 }
 
 void GroupDirectory::WriteCheckpoint(StoredReplica stored, Callback<Status> done) {
+  const bool is_tombstone = stored.IsTombstone();
   EnqueueWork(
       [inventory = inventory_, path = GetCheckpointPath(),
        stored = std::move(stored)](FileSystem& file_system) {
         return WriteCheckpointFile(file_system, *inventory, path, stored);
       },
-      [this, done = std::move(done)](Status status) mutable {
-        if (status.ok() || status.code() == StatusCode::kDiskFull) return done(std::move(status));
-        runtime_.StopProcess(status.AddContext("writing a checkpoint"));
+      [this, is_tombstone, done = std::move(done)](Status status) mutable {
+        if (!status.ok() && status.code() != StatusCode::kDiskFull) {
+          return runtime_.StopProcess(status.AddContext("writing a checkpoint"));
+        }
+        if (is_tombstone) tombstone_status_ = status;
+        // The state's files may be all that can free space. If the node restarts before the
+        // tombstone is written, it finds a damaged replica, and learns of the removal again.
+        if (is_tombstone && !status.ok()) RemoveUnusedStates("");
+        done(std::move(status));
       });
 }
 
 void GroupDirectory::RemoveUnusedStates(std::string used_state_directory) {
-  EnqueueWork([path = path_, used = std::move(used_state_directory)](
-                  FileSystem& file_system) { return RemoveOtherStates(file_system, path, used); },
-              nullptr);
+  EnqueueRemoval([path = path_, used = std::move(used_state_directory)](FileSystem& file_system,
+                                                                        UnremovedFiles& states) {
+    return RemoveOtherStates(file_system, states, path, used);
+  });
 }
 
 void GroupDirectory::RemoveState(const std::string& state_directory) {
-  EnqueueWork([path = GetStatePath(state_directory)](
-                  FileSystem& file_system) { return file_system.Remove(path); },
-              nullptr);
+  EnqueueRemoval(
+      [path = GetStatePath(state_directory)](FileSystem& /*file_system*/, UnremovedFiles& states) {
+        return states.Remove(path);
+      });
+}
+
+// A retry removes only the paths that have failed, since a fetch may have created another state.
+void GroupDirectory::EnqueueRemoval(absl::AnyInvocable<Status(FileSystem&, UnremovedFiles&)> work) {
+  EnqueueWork([states = unremoved_states_, work = std::move(work)](
+                  FileSystem& file_system) mutable { return work(file_system, *states); },
+              [this](const Status& status) {
+                if (!status.ok() || unremoved_states_->empty()) removal_status_ = status;
+                if (removal_status_.ok()) return;
+                removal_timer_ = runtime_.Schedule(kRemovalRetryDelay, [this] {
+                  EnqueueRemoval([](FileSystem& /*file_system*/, UnremovedFiles& states) {
+                    return states.RetryRemovals();
+                  });
+                });
+              });
 }
 
 void GroupDirectory::RemoveAll() {

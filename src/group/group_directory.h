@@ -7,6 +7,7 @@
 #include "raft/generation.h"
 #include "runtime/file_inventory.h"
 #include "runtime/runtime.h"
+#include "runtime/unremoved_files.h"
 #include "storage/wal/witness.h"
 
 namespace rpstore::replication {
@@ -82,15 +83,23 @@ class GroupDirectory {
 
   // `done` receives ok, or kDiskFull with the old file intact. Other errors stop the process.
   void WriteCheckpoint(StoredReplica stored, Callback<Status> done);
+  // These two repeat a failed removal until it succeeds.
   void RemoveUnusedStates(std::string used_state_directory);
   void RemoveState(const std::string& state_directory);
   void RemoveAll();
   // Runs `work` after every earlier operation. `done` may be null.
   using Work = absl::AnyInvocable<Status(FileSystem&)>;
   void EnqueueWork(Work work, Callback<Status> done);
-  bool IsIdle() const { return jobs_.empty(); }
+  bool IsIdle() const { return jobs_.empty() && removal_status_.ok(); }
+  // Returns an error while a state that was to be removed is still on the disk, or the disk is too
+  // full for a tombstone.
+  const Status& CheckRemovals() const {
+    return removal_status_.ok() ? tombstone_status_ : removal_status_;
+  }
   // Returns for how long the current operation has been running, or zero.
-  Duration GetJobAge() const { return IsIdle() ? Duration{} : runtime_.Now() - job_start_time_; }
+  Duration GetJobAge() const {
+    return jobs_.empty() ? Duration{} : runtime_.Now() - job_start_time_;
+  }
 
   std::string GetCheckpointPath() const;
   std::string GenerateStateName() const;
@@ -104,6 +113,8 @@ class GroupDirectory {
     Callback<Status> done;
   };
 
+  // `work` removes through the set that it receives.
+  void EnqueueRemoval(absl::AnyInvocable<Status(FileSystem&, UnremovedFiles&)> work);
   void StartFirstJob();
 
   Runtime& runtime_;
@@ -111,6 +122,11 @@ class GroupDirectory {
   const std::string path_;
   std::deque<Job> jobs_;  // The first is running.
   TimePoint job_start_time_;
+  const std::shared_ptr<UnremovedFiles> unremoved_states_ =
+      std::make_shared<UnremovedFiles>(runtime_.file_system());
+  Status removal_status_;
+  Status tombstone_status_;
+  std::unique_ptr<Timer> removal_timer_;
   CallbackGuard guard_;
 };
 

@@ -159,6 +159,11 @@ class RaftGroupHost final : public GroupHost {
     });
   }
 
+  Status CheckRemovals() const override {
+    for (const auto& entry : active_slots_) RP_RETURN_IF_ERROR(entry.second->CheckRemovals());
+    return Status::Ok();
+  }
+
   Duration GetSuspensionTime() const override {
     return (context_.is_suspended ? context_.tick_count - suspension_tick_ : 0) * raft::kTickPeriod;
   }

@@ -114,6 +114,8 @@ class GroupHost {
   virtual void StartLogPurge() = 0;
   // Advances the latest such purge. It is outdated once a snapshot is installed.
   virtual Result<PurgeState> PollLogPurge() = 0;
+  // Returns an error while the files of a former replica or an abandoned fetch cannot be deleted.
+  virtual Status CheckRemovals() const = 0;
 
   // Returns for how long the replicas have been stopped because of a duplicate id, or zero.
   virtual Duration GetSuspensionTime() const = 0;

@@ -37,6 +37,7 @@ class ReplicaSlot {
   void Tick();
   // Returns an error while a disk operation of this slot fails or hangs.
   Status CheckDisk() const;
+  const Status& CheckRemovals() const { return directory_.CheckRemovals(); }
   // Stops the replica for the rest of the process, and keeps its files.
   void Suspend();
   // See GroupHost::RecordRollback.

@@ -27,6 +27,8 @@ constexpr Duration kErasedSpanMergeInterval = std::chrono::seconds(10);
 constexpr Duration kJobTimeout = std::chrono::seconds(60);
 // Applies to a flush instead while the node refuses writes for lack of memory.
 constexpr Duration kOverloadedFlushTimeout = std::chrono::seconds(15);
+// Or this, if no write or sync of any store finishes. A large flush finishes many.
+constexpr Duration kOverloadedStallTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -254,7 +256,10 @@ void PartitionedStore::RunMaintenance(std::uint64_t scrub_bytes) {
 Status PartitionedStore::CheckDisk() const {
   RP_RETURN_IF_ERROR(flusher_.status());
   const Duration flush_timeout = scheduler_->IsOverloaded() ? kOverloadedFlushTimeout : kJobTimeout;
-  if (flusher_.GetJobAge() < flush_timeout && scrubber_.GetJobAge() < kJobTimeout) return {};
+  const Duration stall = std::min(scheduler_->MeasureWriteStall(), flusher_.GetJobAge());
+  const bool is_stalled = scheduler_->IsOverloaded() && stall >= kOverloadedStallTimeout;
+  if (!is_stalled && flusher_.GetJobAge() < flush_timeout && scrubber_.GetJobAge() < kJobTimeout)
+    return {};
   return MakeStatus(StatusCode::kUnavailable, "an operation on the files in {} does not finish",
                     context_->directory());
 }

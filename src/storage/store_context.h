@@ -23,6 +23,9 @@ struct EngineResources {
   const std::shared_ptr<OpenFileCache> open_files;
   // Set while the memtables are close to their budget. Worker threads read it.
   const std::shared_ptr<std::atomic<bool>> flushes_lag = std::make_shared<std::atomic<bool>>(false);
+  // Worker threads count each finished operation on a new segment file.
+  const std::shared_ptr<std::atomic<std::uint64_t>> write_operation_count =
+      std::make_shared<std::atomic<std::uint64_t>>(0);
 
   prometheus::Counter& flushed_bytes;
   prometheus::Counter& compacted_bytes;

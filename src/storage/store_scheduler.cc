@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <tuple>
+#include <utility>
 
 namespace rpstore::storage {
 
@@ -46,6 +48,13 @@ bool StoreScheduler::IsOverloaded() const {
          flushable_bytes_ + flushing_bytes_ > resources_.options.memtable_bytes;
 }
 
+Duration StoreScheduler::MeasureWriteStall() {
+  const std::uint64_t count = resources_.write_operation_count->load(std::memory_order_relaxed);
+  const TimePoint now = resources_.runtime.Now();
+  if (std::exchange(seen_operation_count_, count) != count) seen_operation_time_ = now;
+  return now - seen_operation_time_;
+}
+
 void StoreScheduler::RequestCompaction() {
   if (compaction_timer_ != nullptr) return;
   // Unlike a posted task, a timer lets the loop serve its sockets between two steps.
@@ -76,7 +85,20 @@ void StoreScheduler::StartNextCompaction() {
   }
 }
 
+void StoreScheduler::RetryFailedRemovals() {
+  if (resources_.open_files->unremoved_files().empty() || std::exchange(is_removing_files_, true)) {
+    return;
+  }
+  resources_.runtime.RunBlocking(
+      WorkClass::kBackground,
+      [open_files = resources_.open_files] {
+        std::ignore = open_files->unremoved_files().RetryRemovals();
+      },
+      guard_.Wrap([this] { is_removing_files_ = false; }));
+}
+
 void StoreScheduler::RunMaintenance() {
+  RetryFailedRemovals();
   // Shares by size make the passes of all stores take equally long.
   double total_bytes = 0;
   double bytes_without_parity = 0;

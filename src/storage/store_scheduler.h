@@ -38,6 +38,8 @@ class StoreScheduler {
   void MarkMemoryFlushing(std::uint64_t bytes);
   void ReleaseFlushedMemory(std::uint64_t bytes);
   bool IsOverloaded() const;
+  // Returns for how long its calls have seen no write or sync of a segment file finish.
+  Duration MeasureWriteStall();
 
   // Runs the next compaction step soon, unless a job is running.
   void RequestCompaction();
@@ -50,12 +52,16 @@ class StoreScheduler {
   void UpdateFlushLag() const;
   void FlushLargestStores();
   void StartNextCompaction();
+  void RetryFailedRemovals();
   void RunMaintenance();
 
   EngineResources resources_;
   std::vector<ScheduledStore*> stores_;
   std::uint64_t flushable_bytes_ = 0;
   std::uint64_t flushing_bytes_ = 0;
+  std::uint64_t seen_operation_count_ = 0;
+  TimePoint seen_operation_time_;
+  bool is_removing_files_ = false;
   bool flush_scheduled_ = false;
   std::size_t next_compaction_index_ = 0;
   prometheus::Gauge& memtable_bytes_gauge_;

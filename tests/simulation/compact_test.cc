@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
+#include "protocol/frame.h"
 #include "simulated_runtime/file_contents.h"
 #include "simulation/harness/sim_cluster.h"
 
@@ -90,6 +91,46 @@ TEST_P(CompactTest, NamesAStoppedNodeAndSucceedsAfterItsRestart) {
   const nlohmann::json result = Compact();
   EXPECT_FALSE(result.contains("failure")) << result;
   ExpectPurgedAndIntact();
+}
+
+TEST_P(CompactTest, NamesItsOwnNodeIfThatIsPaused) {
+  std::optional<Result<std::string>> result;
+  client_->core().Administer("compact", "{}", [&](auto reply) { result = std::move(reply); });
+  cluster_.world().network().SetFrameFilter([](auto& /*from*/, auto& to, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    if (frame && frame->header.type == MessageType::kAdminister) to.Pause();
+    return FrameFault();
+  });
+  ASSERT_TRUE(cluster_.world().RunUntil([&] { return result.has_value(); }, 30s));
+  EXPECT_TRUE(result->error().message().ends_with("has stopped answering"));
+}
+
+TEST_P(CompactTest, DeletesTheFilesWhoseEarlierDeletionHasFailed) {
+  SimulatedDisk& disk = cluster_.machine(cluster_.FindReplicaNodes("160").back()).disk();
+  cluster_.world().RunFor(70s);  // A checkpoint moves the records into segment files.
+  disk.InjectErrors({".seg", FileOperation::kRemove});
+  EXPECT_TRUE(Compact().contains("failure"));
+  disk.ClearErrors();
+  const nlohmann::json result = Compact();
+  EXPECT_FALSE(result.contains("failure")) << result;
+  ExpectPurgedAndIntact();
+}
+
+TEST_P(CompactTest, NamesANodeThatCannotDeleteItsFormerReplicas) {
+  const std::size_t index = cluster_.FindReplicaNodes("160").back();
+  SimulatedDisk& disk = cluster_.machine(index).disk();
+  cluster_.world().RunFor(70s);
+  GetParam() % 2 == 0 ? disk.SetFull(true) : disk.InjectErrors({"/state-", FileOperation::kRemove});
+  ASSERT_TRUE(client_->Administer("node-drain", {{"nodes", {cluster_.machine(index).address()}}}));
+  cluster_.world().RunFor(90s);
+  EXPECT_NE(Compact().dump().find("cannot delete the files of a former replica"),
+            std::string::npos);
+  EXPECT_EQ(disk.ListFiles(".seg").empty(), GetParam() % 2 == 0);
+  disk.ClearFaults();
+  cluster_.world().RunFor(5s);
+  const nlohmann::json result = Compact();
+  EXPECT_FALSE(result.contains("failure")) << result;
+  EXPECT_EQ(CountStoredValues(), 0);
 }
 
 TEST_P(CompactTest, SurvivesAPowerCutOfANode) {

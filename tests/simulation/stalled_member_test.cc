@@ -5,7 +5,6 @@
 
 #include "simulation/harness/route_load.h"
 #include "simulation/harness/scenario_steps.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -99,7 +98,7 @@ TEST(HungFlushTest, LeaderFailsNoWrite) {
     cluster.world().RunFor(100ms);
   }
   ASSERT_EQ(statuses.back().ToString(), "ok");
-  EXPECT_KNOWN_BUG("failing-leader-blocks-group", FindFirstError(statuses).ok());
+  EXPECT_EQ(FindFirstError(statuses).ToString(), "ok");
 }
 
 TEST_F(StalledMemberTest, NodeThatCannotReadIsStillNamedAfterItsReplacement) {

@@ -176,6 +176,61 @@ void CallCommandOfAnyRelease(Context& context, const Peer& peer, const wire::Adm
               });
 }
 
+// Runs a command that may take hours, and fails once its node stops answering. The kernel of a
+// paused process keeps the connection alive.
+class MonitoredCommand final : public Operation {
+ public:
+  MonitoredCommand(Context& context, Peer peer, wire::AdminRequest request, TimePoint deadline,
+                   Callback<Result<std::string>> done)
+      : Operation(context),
+        peer_(std::move(peer)),
+        request_(std::move(request)),
+        deadline_(deadline),
+        done_(std::move(done)) {}
+
+ private:
+  static constexpr Duration kPingInterval = std::chrono::seconds(2);
+  static constexpr int kMaxUnansweredPings = 5;
+
+  void Start() override {
+    ping_timer_ = context_.runtime.ScheduleRepeating(kPingInterval, [this] { SendPing(); });
+    CallCommandOfAnyRelease(
+        context_, peer_, request_, deadline_,
+        guard_.Wrap([this](Result<std::string> result) { Finish(done_, std::move(result)); }));
+  }
+
+  // It counts pings instead of time, so that a pause of this process fails nothing.
+  void SendPing() {
+    if (unanswered_count_++ == kMaxUnansweredPings) {
+      return Finish(
+          done_, MakeError(StatusCode::kUnavailable, "{}, which runs `{}`, has stopped answering",
+                           peer_.address, request_.command()));
+    }
+    context_.transport->Call(peer_, MessageType::kPing, wire::RequestHeader(), {},
+                             kMaxUnansweredPings * kPingInterval,
+                             guard_.Wrap([this](const Result<Incoming>& answer) {
+                               if (answer) unanswered_count_ = 0;
+                             }));
+  }
+
+  const Peer peer_;
+  const wire::AdminRequest request_;
+  const TimePoint deadline_;
+  Callback<Result<std::string>> done_;
+  int unanswered_count_ = 0;
+  std::unique_ptr<Timer> ping_timer_;
+};
+
+// Any other command may change the cluster until its deadline, so its caller waits that long.
+void RunCommand(Context& context, const Peer& peer, const wire::AdminRequest& request,
+                TimePoint deadline, Callback<Result<std::string>> done) {
+  if (request.command() != "compact" && request.command() != "verify") {
+    return CallCommandOfAnyRelease(context, peer, request, deadline, std::move(done));
+  }
+  context.StartOperation(
+      std::make_unique<MonitoredCommand>(context, peer, request, deadline, std::move(done)));
+}
+
 }  // namespace
 
 void StartLocateBucket(Context& context, std::string key, SlotMask slot, TimePoint deadline,
@@ -231,12 +286,12 @@ void StartAdminister(Context& context, const std::string& command,
     if (!peer) return done(MakeError(peer.error()));
     if (context.binding.is_bound() || context.binding.confirmed_seeds().empty() ||
         AcceptsSingleVote(request.command())) {
-      return CallCommandOfAnyRelease(context, *peer, request, deadline, std::move(done));
+      return RunCommand(context, *peer, request, deadline, std::move(done));
     }
     context.binding.AwaitBinding(
         deadline, [=, &context, done = std::move(done)](const Status& status) mutable {
           if (!status.ok()) return done(MakeError(status));
-          CallCommandOfAnyRelease(context, *peer, request, deadline, std::move(done));
+          RunCommand(context, *peer, request, deadline, std::move(done));
         });
   };
   context.binding.AwaitBindingOrUninitializedSeed(

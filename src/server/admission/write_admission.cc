@@ -132,11 +132,18 @@ void RegisterCreditHandler(Transport& transport, GroupCreditPools& credits, Buck
                         incoming.arrival_time + max_wait,
                         [&transport, &buckets, group = GroupId{request.group()},
                          token = incoming.reply_token](std::uint64_t size_bytes) {
+                          BucketGroup* owner = buckets.FindGroup(group);
+                          // Only a write would tell the client of the new leader.
+                          if (size_bytes == 0 &&
+                              (owner == nullptr || !owner->replica().IsLeader())) {
+                            return transport.ReplyError(
+                                token, {StatusCode::kNotLeader,
+                                        "the node has no credit, and does not lead the group"});
+                          }
                           wire::CreditReply reply;
                           reply.set_credit_bytes(size_bytes);
                           reply.set_lifetime_ms(CreditPool::kLifetime.count());
-                          if (BucketGroup* owner = buckets.FindGroup(group))
-                            owner->FillCreditReply(reply);
+                          if (owner != nullptr) owner->FillCreditReply(reply);
                           transport.Reply(token, reply, {});
                         },
                         incoming.arrival_time - std::chrono::milliseconds(request.age_ms())});

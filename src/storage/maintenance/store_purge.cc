@@ -33,9 +33,11 @@ Result<std::vector<TableLocation>> ListUnaffectedTables(std::vector<ReadSource> 
   return locations;
 }
 
-// A failed deletion is only logged when it happens, so this repeats it. It blocks.
-Status EnsureFilesAreDeleted(FileSystem& file_system, const std::string& directory,
+// The deletion of `paths` may still be running, and earlier ones may have failed. It blocks.
+Status EnsureFilesAreDeleted(OpenFileCache& open_files, const std::string& directory,
                              const std::vector<std::string>& paths) {
+  FileSystem& file_system = open_files.file_system();
+  RP_RETURN_IF_ERROR(open_files.unremoved_files().RetryRemovals());
   for (const std::string& path : paths) {
     if (CheckFileExists(file_system, path).code() == StatusCode::kNotFound) continue;
     RP_RETURN_IF_ERROR(file_system.Remove(path));
@@ -181,8 +183,8 @@ void StorePurge::CheckDeletion() {
   const std::shared_ptr<StoreContext> context = context_.lock();
   context->RunJob(
       WorkClass::kBackground,
-      [&file_system = context->runtime().file_system(), directory = context->directory(),
-       paths = std::move(paths)] { return EnsureFilesAreDeleted(file_system, directory, paths); },
+      [open_files = context->engine().open_files, directory = context->directory(),
+       paths = std::move(paths)] { return EnsureFilesAreDeleted(*open_files, directory, paths); },
       guard_.Wrap([this](const Status& status) { EnterPhase(Phase::kFinished, status); }));
 }
 

@@ -1,6 +1,6 @@
 #include "storage/segment/segment_file.h"
 
-#include <spdlog/spdlog.h>
+#include <tuple>
 
 #include "base/error.h"
 #include "storage/read_failure.h"
@@ -87,9 +87,7 @@ Status SegmentFile::CheckSize(File& file) const {
 
 void SegmentFile::Remove() const {
   open_files_->Erase(this);
-  if (const Status status = open_files_->file_system().Remove(path_); !status.ok()) {
-    spdlog::warn("cannot delete an unused segment file: {}", status.ToString());
-  }
+  std::ignore = open_files_->unremoved_files().Remove(path_);
 }
 
 Result<std::shared_ptr<File>> SegmentFile::Open(IoMode mode) const {

@@ -10,6 +10,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "runtime/file_system.h"
+#include "runtime/unremoved_files.h"
 
 namespace rpstore::storage {
 
@@ -34,11 +35,13 @@ class OpenFileCache {
   void Erase(const SegmentFile* segment);
 
   FileSystem& file_system() const { return file_system_; }
+  UnremovedFiles& unremoved_files() { return unremoved_files_; }
 
  private:
   using FileList = std::list<std::pair<const SegmentFile*, std::shared_ptr<File>>>;
 
   FileSystem& file_system_;
+  UnremovedFiles unremoved_files_{file_system_};
   const std::size_t capacity_;
   std::mutex mutex_;
   FileList files_;  // Most recently used first.
@@ -68,7 +71,7 @@ class SegmentFile {
   Status Restore() const;
   // Returns nullptr if the file is not open.
   std::shared_ptr<File> FindOpenFile() const { return open_files_->Find(this); }
-  // Closes and deletes the file, and logs a failure. It blocks.
+  // Closes and deletes the file, or lists it in OpenFileCache::unremoved_files. It blocks.
   void Remove() const;
 
   std::uint64_t id() const { return id_; }

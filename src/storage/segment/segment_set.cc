@@ -44,7 +44,8 @@ void SegmentSet::WriteTables(std::vector<WriteTask> tasks, bool may_yield,
                                  .urgent = may_yield ? context_.engine().flushes_lag
                                                      : std::make_shared<std::atomic<bool>>(true),
                                  .max_file_bytes = GetStepBytes(),
-                                 .writes_parity = WritesParity()};
+                                 .writes_parity = WritesParity(),
+                                 .operation_count = context_.engine().write_operation_count};
   context_.RunJob(
       WorkClass::kBackground,
       [tasks = std::move(tasks), options = std::move(options)]() mutable {

@@ -153,6 +153,11 @@ void SegmentWriter::Abort() {
   segments_.clear();
 }
 
+Status SegmentWriter::CountOperation(Status status) const {
+  if (options_.operation_count) options_.operation_count->fetch_add(1, std::memory_order_relaxed);
+  return status;
+}
+
 Status SegmentWriter::CreateFile() {
   segments_.push_back(std::make_shared<SegmentFile>(options_.open_files, options_.directory,
                                                     options_.first_file_id + segments_.size()));
@@ -165,7 +170,7 @@ Status SegmentWriter::CreateFile() {
 
 Status SegmentWriter::WriteBytes(std::string_view bytes) {
   SegmentFile& segment = *segments_.back();
-  RP_RETURN_IF_ERROR(file_->Write(segment.size_bytes(), bytes));
+  RP_RETURN_IF_ERROR(CountOperation(file_->Write(segment.size_bytes(), bytes)));
   segment.set_size_bytes(segment.size_bytes() + bytes.size());
   return {};
 }
@@ -205,7 +210,7 @@ Status SegmentWriter::SyncAndCloseFile() {
   buffer_.append(std::exchange(checksum_, {}).GetTrailer());
   RP_RETURN_IF_ERROR(WriteBytes(buffer_));
   buffer_.clear();
-  RP_RETURN_IF_ERROR(file_->Sync());
+  RP_RETURN_IF_ERROR(CountOperation(file_->Sync()));
   options_.open_files->Insert(segments_.back().get(), std::exchange(file_, nullptr));
   return {};
 }

@@ -27,6 +27,8 @@ class SegmentWriter {
     // If set, a file ends with the table that takes it to this size.
     std::optional<std::uint64_t> max_file_bytes;
     bool writes_parity = true;
+    // If set, it counts the finished writes and syncs.
+    std::shared_ptr<std::atomic<std::uint64_t>> operation_count;
   };
 
   explicit SegmentWriter(Options options) : options_(std::move(options)) {}
@@ -63,6 +65,7 @@ class SegmentWriter {
 
   void EncodeEntries(bool keeps_last_block);
   void AppendBlock(const Slice& block, std::span<const Entry> entries);
+  Status CountOperation(Status status) const;
   Status CreateFile();
   Status WriteBytes(std::string_view bytes);
   Status WriteWholePages();
