@@ -18,10 +18,10 @@ The rate limit trusted any monotonic interval.
 - A command carries its caller's wall time, and a period is refused if the median of the nodes' clocks differs from it by over a minute. The client's
   corrected time would not do, since it follows the cluster. A client of 0.6.0 sends no time, and is not checked.
 
-**Not covered.** If most clocks and the caller's are ahead during the command itself, the cutoff jumps too far, and stays there until the period is set
-again. No node can tell that from a correct time. Lowering the cutoff whenever two clocks disagree with it was rejected: two clocks
-that are a year behind for a moment would suspend expiry for a year, because the cutoff returns at a limited rate. Logging the highest
-cutoff as a bound for that return would avoid it, but a handoff relies on a cutoff that only increases under one version, and it would bring back no record.
+- If a leader's and its peers' clocks show for 10 s that the cutoff is over a minute ahead, it publishes the same setting under the next version, which lowers the cutoff in every group. A handoff relies on a cutoff
+  that only increases under one version. This was first rejected: if all clocks of a group are a year behind for that long, its expiry takes a year to catch up. That costs only disk space, and setting the period again ends it.
+
+**Not covered.** If most clocks and the caller's are ahead during the command itself, the cutoff jumps too far until they are corrected. No node can tell that from a correct time.
 Without `--accept-data-loss` the command itself deletes nothing, since its check uses the same wrong time.
 
 **Recovery.** With that flag, each replica [retains a copy](../retained-copies.md) before the jump, for 24 h or until its disk is nearly full. Setting the period again and restoring
@@ -36,4 +36,4 @@ the salvaged copies brings the records back (`CutoffCopyTest`).
 **Tests.** `RetentionChangeTest.FastClockOfTheContactedNodeDoesNotLiftTheRateLimit` and `SlowClockOfTheContactedNodeHidesNoExpiringRecord`;
 `RetentionTest.SettingWithAFutureTimeDoesNotLiftTheRateLimit` and `JumpOfAllMonotonicClocksDoesNotLiftTheRateLimit`.
 `RetentionChangeTest.PeriodIsRefusedIfAllClocksDifferFromTheCallers`;
-`CutoffStaysAheadIfTheCallersClockWasAheadToo` is the expected failure.
+`CutoffReturnsIfTheCallersClockWasAheadToo`.

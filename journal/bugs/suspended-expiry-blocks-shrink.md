@@ -1,4 +1,4 @@
-# suspended-expiry-blocks-shrink: a drain of many nodes does not finish while groups have suspended their expiry (open)
+# suspended-expiry-blocks-shrink: a drain of many nodes does not finish while groups have suspended their expiry
 
 **Found by:** an independent model-run test of retention.
 
@@ -7,6 +7,6 @@ All data stayed available, and the drain finished 3 s after `config set retentio
 
 **Cause:** A suspended group hands off no range, so a surplus one cannot retire. A healthy surplus group moves only to a node with fewer than 12 memberships, so it does not move either.
 
-**Why it stays open:** No fix was tried. A suspended group could count as not surplus, but the limit of 12 keeps room for the groups that must receive the buckets of the others.
+**Fix:** A suspended group moves like one that is not surplus, as a sole survivor does. Such groups may use the higher limit of memberships, so the groups that receive buckets keep their room.
 
-**Test:** `SuspendedExpiryTest.LargeDrainFinishes` is the expected failure.
+**Test:** `SuspendedExpiryTest.LargeDrainFinishes`.

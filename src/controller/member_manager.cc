@@ -283,8 +283,11 @@ std::optional<MemberManager::Replacement> MemberManager::FindReplacement(const R
 void MemberManager::StartRepair(const Repair& repair, DiskPressure max_pressure) {
   const GroupRoute& route = repair.route;
   // A sole survivor cannot hand off its buckets, and so cannot retire, without a second replica.
-  const bool is_surplus =
-      context_.GetTopology().surplus_groups.contains(route.group) && !HasSoleSurvivor(route);
+  // Nor can a group whose expiry is suspended.
+  const BucketGroup* group = context_.FindLedGroup(route.group);
+  const bool is_surplus = context_.GetTopology().surplus_groups.contains(route.group) &&
+                          !HasSoleSurvivor(route) &&
+                          (group == nullptr || !group->GetRetention().IsExpirySuspended());
   // A member with a full disk makes its group refuse writes, so any node without pressure is
   // better.
   const bool requires_headroom =

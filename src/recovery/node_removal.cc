@@ -6,11 +6,27 @@
 
 #include "controller/controller.pb.h"
 #include "runtime/address.h"
+#include "settings/retention_suspension.h"
+#include "settings/setting_exchange.h"
 
 namespace rpstore::admin {
 namespace {
 
 constexpr Duration kSaveRemovalTimeout = std::chrono::seconds(3);
+
+// A recovery follows the removal, so a suspension of `retention` must arrive first. Gossip may not.
+void SendRemoval(const NodeContext& context, const Peer& peer,
+                 const wire::SaveRemovalRequest& request, Callback<bool> done) {
+  auto send = [&context, peer, request, done = std::move(done)](const Status& status) mutable {
+    if (!status.ok()) return done(false);
+    context.transport.Call(peer, MessageType::kSaveRemoval, request, {}, kSaveRemovalTimeout,
+                           [done = std::move(done)](const Result<Incoming>& reply) mutable {
+                             done(reply.has_value());
+                           });
+  };
+  if (!HasRetentionSuspension(context.membership)) return send(Status::Ok());
+  SendSetting(context, peer, "retention", std::move(send));
+}
 
 }  // namespace
 
@@ -38,11 +54,10 @@ void SaveRemoval(const NodeContext& context, const NodeSet& dead_nodes,
                               (!node.up && node.mode >= NodeMode::kRemoved);
     if (has_departed && id != context.membership.self().peer.id) continue;
     ++calls->pending_count;
-    context.transport.Call(node.peer, MessageType::kSaveRemoval, request, {}, kSaveRemovalTimeout,
-                           [calls, address = node.peer.address](const Result<Incoming>& reply) {
-                             if (!reply) calls->failed_addresses.emplace(GetHostAddress(address));
-                             if (--calls->pending_count == 0) calls->done(calls->failed_addresses);
-                           });
+    SendRemoval(context, node.peer, request, [calls, address = node.peer.address](bool is_saved) {
+      if (!is_saved) calls->failed_addresses.emplace(GetHostAddress(address));
+      if (--calls->pending_count == 0) calls->done(calls->failed_addresses);
+    });
   }
 }
 

@@ -18,6 +18,11 @@ void SuspendRetention(Membership& membership) {
   membership.MergeSettings({{"retention", settings.CreateRetentionSuspension()}}, nullptr);
 }
 
+bool HasRetentionSuspension(const Membership& membership) {
+  // Only its entry has a line for the replaced period, which may be empty. See SettingEntry::text.
+  return absl::c_count(membership.settings().GetEntry("retention").text, '\n') == 3;
+}
+
 void AddSuspendedRetention(const Membership& membership, nlohmann::json& result) {
   const std::string& period = membership.settings().suspended_retention;
   if (!period.empty()) result["suspended_retention"] = period;

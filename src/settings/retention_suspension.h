@@ -16,6 +16,9 @@ bool MayRetentionBeOutdated(const GroupSelection& available_groups);
 // period that only a replica's log has. See ClusterSettings::suspended_retention.
 void SuspendRetention(Membership& membership);
 
+// Returns whether the setting `retention` is the one of SuspendRetention.
+bool HasRetentionSuspension(const Membership& membership);
+
 // Sets "suspended_retention" in `result` if `membership` has one.
 void AddSuspendedRetention(const Membership& membership, nlohmann::json& result);
 

@@ -184,6 +184,16 @@ void ExchangeSettings(const InvocationPointer& invocation, const SettingEntries&
   RunRounds(invocation, EncodeEntries(entries), requirement, kMaxRoundCount, std::move(done));
 }
 
+void SendSetting(const NodeContext& context, const Peer& peer, const std::string& name,
+                 Callback<Status> done) {
+  context.transport.Call(peer, MessageType::kExchangeSettings,
+                         EncodeEntries({{name, context.membership.settings().GetEntry(name)}}), {},
+                         kCallTimeout,
+                         [done = std::move(done)](const Result<Incoming>& reply) mutable {
+                           done(reply ? Status::Ok() : reply.error());
+                         });
+}
+
 void RegisterSettingExchangeHandler(const NodeContext& context) {
   context.transport.SetHandler(MessageType::kExchangeSettings, [&context](
                                                                    const Incoming& incoming) {

@@ -30,6 +30,11 @@ struct ExchangeResult {
 void ExchangeSettings(const InvocationPointer& invocation, const SettingEntries& entries,
                       SaveRequirement requirement, Callback<Result<ExchangeResult>> done);
 
+// Sends this node's entry of the setting `name` to `peer`. After an ok status, `peer` has that
+// entry or a later one.
+void SendSetting(const NodeContext& context, const Peer& peer, const std::string& name,
+                 Callback<Status> done);
+
 void RegisterSettingExchangeHandler(const NodeContext& context);
 
 }  // namespace rpstore::admin

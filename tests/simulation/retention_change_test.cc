@@ -628,7 +628,7 @@ TEST(InitialRetentionTest, ExpiredKeyIsRefusedFromTheStart) {
   EXPECT_TRUE(client.Insert(EncodeKey("R1", time, "id").value(), "value").IsKeyExpired());
 }
 
-TEST_F(RetentionChangeTest, CutoffStaysAheadIfTheCallersClockWasAheadToo) {
+TEST_F(RetentionChangeTest, CutoffReturnsIfTheCallersClockWasAheadToo) {
   const auto jump_clocks = [this](Duration offset) {
     client_.machine().JumpWallClock(offset);
     for (std::size_t node = 0; node < cluster_.node_count(); ++node)
@@ -640,8 +640,6 @@ TEST_F(RetentionChangeTest, CutoffStaysAheadIfTheCallersClockWasAheadToo) {
   cluster_.world().RunFor(30s);
   const auto time = std::chrono::floor<Timestamp::duration>(client_.machine().GetWallTime());
   const std::string key = EncodeKey("R1", time, "id").value();
-  EXPECT_KNOWN_BUG("k6-clock-errors-expire-records", !client_.Insert(key, "value").IsKeyExpired());
-  ASSERT_TRUE(SetRetention("1h"));
   EXPECT_EQ(client_.Insert(key, "value").ToString(), "ok");
 }
 
@@ -667,6 +665,33 @@ TEST_F(RetentionChangeTest, OutdatedSavedPeriodApprovesNoShorterOneThanTheLogsHa
   ASSERT_EQ(cluster_.node(replicas.at(2))->context().membership.settings().retention, 720h);
   EXPECT_EQ(SetSettingAt(replicas.at(2), "retention", "30d"), StatusCode::kInvalidArgument);
   HealAndExpectRetention(9600h);
+}
+
+TEST(SettingChangeTest, ReplicasWithoutALeaseExpireNothing) {
+  SimCluster cluster({.node_count = 7, .settings = {{"retention", "5m"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(60s);
+  SimClient& client = cluster.AddClient({.timeout = 20s});
+  const auto time = std::chrono::floor<Timestamp::duration>(client.machine().GetWallTime());
+  const std::string key = EncodeKey("R1", time, "id").value();
+  ASSERT_TRUE(client.Insert(key, "value").ok());
+  const std::vector<std::size_t> replicas = cluster.FindReplicaNodes(key);
+  std::vector<std::string> seeds;
+  for (std::size_t node = 0; node < cluster.node_count(); ++node) {
+    if (std::ranges::count(replicas, node) > 0) continue;
+    seeds.push_back(cluster.machine(node).address());
+    for (const std::size_t replica : replicas) {
+      cluster.world().network().CutLink(cluster.machine(node), cluster.machine(replica));
+    }
+  }
+  ASSERT_EQ(cluster.AddClient({.seeds = seeds, .timeout = 20s})
+                .Administer("config-set", {{"retention", "none"}})
+                .error()
+                .code(),
+            StatusCode::kOutcomeUnknown);
+  cluster.world().RunFor(6min);
+  cluster.world().network().HealAllLinks();
+  EXPECT_EQ(client.Get(key), "value");
 }
 
 TEST(SettingChangeTest, RepeatedCommandDoesNotOutrankAPeriodThatOnlyUnavailableGroupsHave) {

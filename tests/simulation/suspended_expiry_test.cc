@@ -6,7 +6,6 @@
 
 #include "rpstore/key_codec.h"
 #include "simulation/harness/scenario_steps.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -69,12 +68,7 @@ class SuspendedExpiryTest : public testing::Test {
   SimClient& client_ = cluster_.AddClient({.timeout = 30s});
 };
 
-TEST_F(SuspendedExpiryTest, LargeDrainFinishes) {
-  const bool is_drained = DrainToThreeNodes();
-  ASSERT_TRUE(client_.Administer("config-set", {{"retention", "none"}}));
-  ASSERT_TRUE(DrainToThreeNodes());
-  EXPECT_KNOWN_BUG("suspended-expiry-blocks-shrink", is_drained);
-}
+TEST_F(SuspendedExpiryTest, LargeDrainFinishes) { EXPECT_TRUE(DrainToThreeNodes()); }
 
 }  // namespace
 }  // namespace rpstore

@@ -1,5 +1,7 @@
 #include "bucket/leader/retention_cutoff.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "bucket/state/retention_commands.h"
@@ -15,6 +17,9 @@ constexpr std::uint64_t kMaxCutoffRate = 2;
 // A longer time between two proposals may be a jump of the monotonic clock.
 constexpr Duration kMaxCreditedInterval = kMaxCutoffStep / kMaxCutoffRate;
 constexpr Duration kMaxAgreeingClockOffset = std::chrono::seconds(10);
+// The cutoff is lowered after this time and as many readings, which reach every member.
+constexpr Duration kMinAheadTime = std::chrono::seconds(10);
+constexpr int kMinAheadReadingCount = 5;
 // From the end of one check to the start of the next. A check may read the whole store.
 constexpr Duration kCheckInterval = std::chrono::seconds(10);
 // Lets a new setting reach the member whose clock is read.
@@ -77,6 +82,40 @@ bool RetentionCutoff::EnsureSettingIsLogged() {
   return false;
 }
 
+void RetentionCutoff::LogDisabledRetention() {
+  const ClusterSettings& settings = context_.host.membership.settings();
+  const SettingEntry entry = settings.GetEntry("retention");
+  if (settings.retention || entry.version <= context_.state.retention.setting_version) return;
+  wire::BucketCommand command;
+  *command.mutable_retention() =
+      EncodeRetention({.setting_version = entry.version, .setting_text = entry.text});
+  context_.proposer.Propose(command, [](const Status& /*status*/) {});
+}
+
+bool RetentionCutoff::CheckCutoffIsAhead(const GroupClock::Reading& reading) {
+  const RetentionState& current = context_.state.retention;
+  const std::uint64_t max_cutoff_us =
+      SubtractOrZero(reading.GetLaterTimeUs(), reading.local.retention_us()) +
+      ToMicroseconds(kMaxCutoffStep);
+  if (reading.local.retention_version() != current.setting_version ||
+      current.cutoff_us <= max_cutoff_us) {
+    ahead_reading_count_ = 0;
+    return false;
+  }
+  const TimePoint now = context_.host.runtime.Now();
+  if (ahead_reading_count_++ == 0) first_ahead_time_ = now;
+  if (ahead_reading_count_ < kMinAheadReadingCount || now - first_ahead_time_ < kMinAheadTime) {
+    return true;
+  }
+  spdlog::warn("group {:016x} lowers its retention cutoff, which is ahead of its members' clocks",
+               ToInteger(context_.state.group));
+  context_.host.runtime.HitProbe("bucket.retention_cutoff_ahead");
+  // Every group publishes the same entry. An operator's concurrent change gets a higher version.
+  context_.host.membership.MergeSettings(
+      {{"retention", {current.setting_version + 1, reading.local.retention_text()}}}, nullptr);
+  return true;
+}
+
 // The applied state refuses keys below the unchecked cutoff, so a count of 0 stays true.
 void RetentionCutoff::CheckStoredRecords() {
   const RetentionState& current = context_.state.retention;
@@ -112,6 +151,11 @@ void RetentionCutoff::ProposeCutoff(const GroupClock::Reading& reading) {
   const bool resumes_expiry = !is_new && current.IsExpirySuspended();
   if (resumes_expiry && passed_check_version_ != current.setting_version) return;
   const TimePoint now = context_.host.runtime.Now();
+  if (!is_new && context_.host.membership.self().load.lacks_lease) {
+    base_time_ = now;
+    return;
+  }
+  const bool is_ahead = period_us > 0 && CheckCutoffIsAhead(reading);
   const Duration elapsed = std::min(now - std::exchange(base_time_, now), kMaxCreditedInterval);
   RetentionState next{.setting_version = setting.retention_version(),
                       .setting_text = setting.retention_text()};
@@ -124,8 +168,9 @@ void RetentionCutoff::ProposeCutoff(const GroupClock::Reading& reading) {
                                                   next.max_jump_cutoff_us));
     // A cutoff that lags is logged at every tick, so that a change of leader loses no credit.
     const Duration interval = std::chrono::microseconds(period_us) / 100;
-    next_proposal_time_ =
-        next.cutoff_us < target_us ? now : now + std::min(interval, kMaxProposalInterval);
+    next_proposal_time_ = next.cutoff_us < target_us || is_ahead
+                              ? now
+                              : now + std::min(interval, kMaxProposalInterval);
   }
   base_cutoff_us_ = std::max(next.cutoff_us, current.cutoff_us);
   if (!resumes_expiry && !next.Supersedes(current)) return;

@@ -7,7 +7,8 @@ namespace rpstore::bucket {
 // Logs the retention cutoff periodically. Expiry cannot be undone, so the cutoff derives from two
 // members: one clock that is ahead, or one outdated setting, deletes nothing. Only a change of the
 // setting makes the cutoff jump, so several clocks that are ahead for some time expire records
-// early by at most that time.
+// early by at most that time. A leader without a membership lease may have missed a longer period,
+// and expires nothing.
 //
 // The setting is logged with the cutoff. The leader publishes it again if gossip has lost it, as
 // after a restart of nodes that could not save it.
@@ -25,9 +26,14 @@ class RetentionCutoff {
   // Returns whether the group has logged this node's retention period, if there is one. Otherwise
   // starts an attempt to log it, even if the group has no bucket.
   bool EnsureSettingIsLogged();
+  // Proposes this node's setting at once if that is a newer `none`, which needs no second member.
+  void LogDisabledRetention();
 
  private:
   void CheckStoredRecords();
+  // Returns whether both clocks put the cutoff inside the period. If that lasts, it publishes the
+  // setting with a new version, under which the cutoff may go down.
+  bool CheckCutoffIsAhead(const GroupClock::Reading& reading);
   void ProposeCutoff(const GroupClock::Reading& reading);
 
   LeaderContext& context_;
@@ -40,6 +46,8 @@ class RetentionCutoff {
   std::uint64_t started_check_version_ = 0;
   std::uint64_t passed_check_version_ = 0;
   TimePoint next_check_time_;
+  TimePoint first_ahead_time_;
+  int ahead_reading_count_ = 0;  // Consecutive ones.
   std::unique_ptr<Timer> setting_timer_;
   GroupClock clock_{context_};
   CallbackGuard guard_;
