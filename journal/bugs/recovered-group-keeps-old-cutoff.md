@@ -1,4 +1,4 @@
-# recovered-group-keeps-old-cutoff: A recovered group briefly refuses old keys although retention is none (open)
+# recovered-group-keeps-old-cutoff: A recovered group briefly refuses old keys although retention is none
 
 **Found by** the final independent model-run history check.
 
@@ -7,7 +7,6 @@ as `invalid_argument`: 15 writes in two recoveries. The cutoff did not advance, 
 
 **Cause.** A group logs a setting at a tick of its leader, with a second member's clock. A sole survivor has no second member when the setting arrives, and it serves without waiting for that entry.
 
-**Open.** No fix was tried, since it would have changed recovery after the final audit. The group could log the setting before it confirms its ranges.
-The runbook's `config set retention` returns only once every range has logged the period, so its later steps are not affected.
+**Fix.** The leader proposes a newer `none` directly before the entry that confirms its ranges. That setting deletes nothing, so it needs no second clock.
 
-**Test.** Expected failure: `StaleSurvivorRetentionTest.FirstWriteAfterTheSuspensionIsNotRefusedAsExpired`, on 26 of 31 schedules.
+**Test.** `StaleSurvivorRetentionTest.FirstWriteAfterTheSuspensionIsNotRefusedAsExpired`, which failed on 26 of 31 schedules.

@@ -36,6 +36,12 @@ std::vector<NodeCopy> ListReportedCopies(const std::map<NodeId, wire::NodeReport
   return copies;
 }
 
+std::uint64_t CountCopies(const ClusterReport& cluster) {
+  std::uint64_t count = 0;
+  for (const auto& [node, report] : cluster.reports) count += report.retained_copy_count();
+  return count;
+}
+
 json DescribeCopy(const RetainedCopy& copy, const NodeInfo& node) {
   json ranges = json::array();
   for (const KeyRange& range : copy.ranges) SetRangeFields(ranges.emplace_back(), range);
@@ -57,21 +63,23 @@ CollectionOptions MakeListingOptions() {
   return options;
 }
 
-void SendDeletions(const InvocationPointer& invocation, const std::vector<NodeCopy>& copies) {
+void SendDeletions(const InvocationPointer& invocation, const std::vector<NodeCopy>& copies,
+                   std::uint64_t unlisted_count) {
   std::map<NodeId, wire::NodeReportRequest> requests;
   for (const NodeCopy& entry : copies) requests[entry.node].add_deleted_copies(entry.copy.name);
-  CollectReports(invocation->context, requests, [invocation, copies](const auto& reports) {
-    json deleted = json::array();
-    for (const NodeCopy& entry : copies) {
-      if (!reports.contains(entry.node)) {
-        return invocation->reply(MakeError(StatusCode::kOutcomeUnknown,
-                                           "the node with the copy {} stopped answering",
-                                           entry.copy.name));
-      }
-      deleted.push_back(entry.copy.name);
-    }
-    invocation->reply(FormatJson({{"deleted", deleted}}));
-  });
+  CollectReports(
+      invocation->context, requests, [invocation, copies, unlisted_count](const auto& reports) {
+        json deleted = json::array();
+        for (const NodeCopy& entry : copies) {
+          if (!reports.contains(entry.node)) {
+            return invocation->reply(MakeError(StatusCode::kOutcomeUnknown,
+                                               "the node with the copy {} stopped answering",
+                                               entry.copy.name));
+          }
+          deleted.push_back(entry.copy.name);
+        }
+        invocation->reply(FormatJson({{"deleted", deleted}, {"unlisted_count", unlisted_count}}));
+      });
 }
 
 }  // namespace
@@ -84,9 +92,7 @@ void AddRetainedCopies(const ClusterReport& cluster, std::size_t max_count, json
     for (const KeyRange& range : copy.ranges) key_bytes += range.low.size() + range.high.size();
     entries.push_back(DescribeCopy(copy, cluster.nodes.at(node)));
   }
-  std::uint64_t count = 0;
-  for (const auto& [node, report] : cluster.reports) count += report.retained_copy_count();
-  result["retained_copy_count"] = count;
+  result["retained_copy_count"] = CountCopies(cluster);
 }
 
 void RunCopiesList(const InvocationPointer& invocation) {
@@ -103,6 +109,7 @@ void RunCopiesDelete(const InvocationPointer& invocation) {
   const std::string reason = invocation->arguments.value("reason", "");
   const auto delete_copies = [invocation, names, reason](const ClusterReportPointer& cluster) {
     std::vector<NodeCopy> copies = ListReportedCopies(cluster->reports);
+    const std::uint64_t unlisted_count = CountCopies(*cluster) - copies.size();
     std::erase_if(copies, [&](const NodeCopy& entry) {
       return !names.contains(entry.copy.name) && GetCopyReasonName(entry.copy.reason) != reason;
     });
@@ -116,8 +123,11 @@ void RunCopiesDelete(const InvocationPointer& invocation) {
     if (const Status status = invocation->BeginMutation(); !status.ok()) {
       return invocation->reply(MakeError(status));
     }
-    if (copies.empty()) return invocation->reply(FormatJson({{"deleted", json::array()}}));
-    SendDeletions(invocation, copies);
+    if (copies.empty()) {
+      return invocation->reply(
+          FormatJson({{"deleted", json::array()}, {"unlisted_count", unlisted_count}}));
+    }
+    SendDeletions(invocation, copies, unlisted_count);
   };
   CollectClusterReport(invocation->context, delete_copies, MakeListingOptions());
 }

@@ -167,6 +167,7 @@ StateMachine::ApplyResult BucketStateMachine::ApplyControlCommand(LogPosition po
 }
 
 void BucketStateMachine::ApplyForcedRecovery() {
+  replica_.RetainAppliedState(CopyReason::kBase);
   ApplyContext context{host_.runtime, state_};
   bucket::ApplyForcedRecovery(context);
 }
@@ -327,6 +328,8 @@ void BucketStateMachine::Retire(Callback<Status> done) {
 void BucketStateMachine::ResolveOwnership(const wire::OwnershipResolution& resolution,
                                           CommitTime highest_clock, Callback<Status> done) {
   if (!leader_) return done(MakeNotLeaderStatus(state_.group));
+  // The resolution lets the group serve, and the recovery may have suspended `retention`.
+  leader_->retention_cutoff().LogDisabledRetention();
   wire::BucketCommand command;
   *command.mutable_resolution() = resolution;
   command.set_recovery_time(highest_clock);

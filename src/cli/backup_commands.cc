@@ -116,6 +116,10 @@ Status ReportMerge(Client& client, const MergeSummary& summary) {
                     "and repeat the command with --overwrite",
                     summary.deferred_count));
   }
+  if (summary.has_unreadable_keys) {
+    remainders.emplace_back(
+        "the salvaged copy could not read some keys; add the group's other copies with --fallback");
+  }
   if (summary.undetermined_count > 0) {
     remainders.push_back(fmt::format(
         "{} keys were kept, although the salvaged copy lacks them: `retention` changed after the "
@@ -280,6 +284,12 @@ Status RunRestore(Client& client, const RestoreArguments& arguments) {
     return {StatusCode::kInvalidArgument,
             "--fallback, --base and --from-part apply only to a plain backup, without routes, "
             "--shard and --as-of"};
+  }
+  // The options of an unreadable range, whose erasure a later point would take for deliberate.
+  if (arguments.group.Decode().value_or(GroupId{}) != GroupId{} && target->has_chain &&
+      !arguments.as_of) {
+    return {StatusCode::kInvalidArgument,
+            "--group needs --as-of with a time before the range was erased"};
   }
   if (!target->has_chain) {  // Names the keys that a salvaged backup lacks.
     const Result<VerifiedBackup> backup = OpenBackup(arguments.target, resolved.selection.range);

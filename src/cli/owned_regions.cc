@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include <tuple>
+
 #include "base/error.h"
 #include "cli/operator/admin_client.h"
 #include "protocol/json_bytes.h"
@@ -23,10 +25,8 @@ Result<KeyRegion> GetBucketRegion(const nlohmann::json& bucket) {
   return KeyRegion{*range, SlotMask(bucket.value("slot_mask", std::uint64_t{0}))};
 }
 
-}  // namespace
-
-Result<std::vector<KeyRegion>> ListOwnedRegions(Client& client, GroupId group,
-                                                const KeyRegion& region) {
+Result<std::vector<KeyRegion>> TryListOwnedRegions(Client& client, GroupId group,
+                                                   const KeyRegion& region) {
   const std::string group_id = fmt::format("{:016x}", ToInteger(group));
   CoverageSet listed_keys;
   CoverageSet owned_keys;
@@ -50,6 +50,19 @@ Result<std::vector<KeyRegion>> ListOwnedRegions(Client& client, GroupId group,
     return MakeError(StatusCode::kUnavailable, "no owner of {} answers", gaps.front().ToString());
   }
   return owned_keys.ListCoveredRegions(region);
+}
+
+}  // namespace
+
+Result<std::vector<KeyRegion>> ListOwnedRegions(Client& client, GroupId group,
+                                                const KeyRegion& region) {
+  // The damaged replicas of a group close for some seconds after a start.
+  Result<std::vector<KeyRegion>> regions;
+  std::ignore = RetryWhileUnavailable(kSurveyCommandTimeout, std::chrono::milliseconds(500), [&] {
+    regions = TryListOwnedRegions(client, group, region);
+    return regions ? Status::Ok() : regions.error();
+  });
+  return regions;
 }
 
 }  // namespace rpstore

@@ -9,7 +9,7 @@
 namespace rpstore {
 
 // Returns the parts of `region` that `group` owns now. Fails unless every key of `region` has an
-// owner that answers.
+// owner that answers within kSurveyCommandTimeout.
 Result<std::vector<KeyRegion>> ListOwnedRegions(Client& client, GroupId group,
                                                 const KeyRegion& region);
 

@@ -33,6 +33,10 @@ std::string DescribeCopy(const SalvagedCopy& copy) {
     text += fmt::format("  UNREADABLE {}\n    --group {:016x} {}\n", region.ToString(),
                         ToInteger(origin.group), FormatRegionOptions(region));
   }
+  if (copy.older_count > 0) {
+    text += fmt::format("  {}/{}: {} records that a damaged block may have replaced or erased\n",
+                        copy.name, kOlderDirectoryName, copy.older_count);
+  }
   if (copy.unverified_count > 0) {
     text += fmt::format("  {}/{}: {} inserts of unreadable keys, which may have been refused\n",
                         copy.name, kUnverifiedDirectoryName, copy.unverified_count);

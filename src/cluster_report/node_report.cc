@@ -148,12 +148,16 @@ void DescribeHash(const BucketGroup& group, std::uint64_t hash_id, wire::Replica
 }
 
 void DescribeRetainedCopies(const GroupHost& groups, wire::NodeReport& report) {
-  constexpr std::size_t kMaxReportedCopies = 128;
+  constexpr std::size_t kMaxReportedCopies = 4096;
+  constexpr std::size_t kMaxCopiesWithRanges = 128;  // Their keys may be long.
   std::vector<RetainedCopy> copies = groups.ListRetainedCopies();
   report.set_retained_copy_count(copies.size());
   std::ranges::sort(copies, IsCopyListedBefore);
   copies.resize(std::min(copies.size(), kMaxReportedCopies));
-  for (const RetainedCopy& copy : copies) {
+  for (RetainedCopy& copy : copies) {
+    if (std::cmp_greater_equal(report.retained_copies_size(), kMaxCopiesWithRanges)) {
+      copy.ranges = {KeyRange::All()};
+    }
     *report.add_retained_copies() = replication::EncodeCopy(copy);
   }
 }

@@ -24,6 +24,7 @@ Checkpointer::Checkpointer(HostContext& context, GroupId group, GroupDirectory& 
       directory_(directory),
       state_directory_(stored.state_directory),
       join_position_(stored.join_position),
+      initial_last_index_(stored.GetLastPosition().index),
       start_tick_(context.tick_count),
       base_(stored.raft_state.base),
       wal_sequence_(stored.wal_sequence),
@@ -35,13 +36,13 @@ Checkpointer::Checkpointer(HostContext& context, GroupId group, GroupDirectory& 
 
 void Checkpointer::StartIfDue(const raft::Raft& raft, const Applier& applier) {
   if (flags_ != stored_flags_) Request();
-  if (!IsIdle() || (!requested_ && GetAgeTicks() < kPeriodTicks)) return;
+  if (!IsIdle() || hold_ == Hold::kWait || (!requested_ && GetAgeTicks() < kPeriodTicks)) return;
   if (!last_status_.ok() && GetAgeTicks() < kRetryTicks) return;
   if (context_.tick_count - start_tick_ < kReplayWaitTicks &&
       applier.GetUnappliedBytes() >= kMinAwaitedReplayBytes) {
     return;
   }
-  const bool has_state = applier.state_machine() != nullptr;
+  const bool has_state = applier.state_machine() != nullptr && hold_ == Hold::kNone;
   if (has_state && !applier.IsAtEntryBoundary()) return;
 
   const bool is_requested = std::exchange(requested_, false);

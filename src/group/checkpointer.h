@@ -13,7 +13,14 @@ namespace rpstore::replication {
 // rewritten with a longer log at any time.
 class Checkpointer {
  public:
-  // `stored` is the durable checkpoint; its entries are not used.
+  // While a retained copy is not durable, the durable checkpoint and its log take its place.
+  enum class Hold : std::uint8_t {
+    kNone,
+    kWait,     // Until the copy's first attempt has ended.
+    kLogOnly,  // Checkpoints keep their state, and only release the WAL.
+  };
+
+  // `stored` is the durable checkpoint; its entries are not kept.
   Checkpointer(HostContext& context, GroupId group, GroupDirectory& directory,
                const StoredReplica& stored);
 
@@ -29,6 +36,8 @@ class Checkpointer {
   void SetDamaged(bool damaged) { flags_.damaged = damaged; }
   void ClearRecreated() { flags_.recreated = false; }
 
+  void set_hold(Hold hold) { hold_ = hold; }
+
   bool IsIdle() const { return phase_ == Phase::kIdle; }
   const Status& last_status() const { return last_status_; }
   bool damaged() const { return flags_.damaged; }
@@ -41,6 +50,8 @@ class Checkpointer {
   const Checkpoint& checkpoint() const { return checkpoint_; }
   std::string GetStatePath() const { return directory_.GetStatePath(state_directory_); }
   LogPosition join_position() const { return join_position_; }
+  // The end of the log with which the replica started.
+  LogIndex initial_last_index() const { return initial_last_index_; }
   std::int64_t GetAgeTicks() const { return context_.tick_count - finish_tick_; }
 
  private:
@@ -62,6 +73,7 @@ class Checkpointer {
   GroupDirectory& directory_;
   const std::string state_directory_;
   const LogPosition join_position_;
+  const LogIndex initial_last_index_;
   const std::int64_t start_tick_;
   raft::LogBase base_;
   WalSequence wal_sequence_;
@@ -70,6 +82,7 @@ class Checkpointer {
   Flags flags_;
   Flags stored_flags_ = flags_;  // Those of the durable checkpoint.
   Phase phase_ = Phase::kIdle;
+  Hold hold_ = Hold::kNone;
   bool requested_ = false;
   Status last_status_;
   std::int64_t finish_tick_;

@@ -54,27 +54,33 @@ bool RaftReplica::RetainCopy(CopyReason reason) {
 }
 
 void RaftReplica::RetainAppliedState(CopyReason reason) {
-  StartCopy(reason, applier_.applied().index);
+  const LogIndex index = applier_.applied().index;
+  // The nomination has retained the base, unless a restart has interrupted that.
+  if (reason == CopyReason::kBase &&
+      (index >= checkpointer_.initial_last_index() || ListCopyRanges(index).empty())) {
+    return;
+  }
+  StartCopy(reason, index);
 }
 
 void RaftReplica::StartCopy(CopyReason reason, LogIndex last_index) {
   const auto [entry, is_new] = pending_copies_.try_emplace({reason, last_index});
   if (!is_new) return;
   entry->second.source = CaptureCopy(reason, last_index);
+  if (pending_copies_.size() == 1) checkpointer_.set_hold(Checkpointer::Hold::kWait);
   WritePendingCopy(entry->first);
 }
 
 void RaftReplica::WritePendingCopy(CopyKey key) {
   auto on_written = [this, key](const Status& status) {
-    if (!status.ok()) {
-      spdlog::error("group {:016x} cannot retain a {} copy of its replica: {}", ToInteger(group_),
-                    GetCopyReasonName(key.first), status.ToString());
-    }
-    // Expiry has to free the space of a full disk.
-    if (status.ok() || key.first == CopyReason::kCutoff) {
+    if (status.ok()) {
       pending_copies_.erase(key);
+      if (pending_copies_.empty()) checkpointer_.set_hold(Checkpointer::Hold::kNone);
       return;
     }
+    spdlog::error("group {:016x} cannot retain a {} copy of its replica: {}", ToInteger(group_),
+                  GetCopyReasonName(key.first), status.ToString());
+    checkpointer_.set_hold(Checkpointer::Hold::kLogOnly);
     pending_copies_.at(key).retry_timer =
         context_.runtime.Schedule(kCopyRetryDelay, [this, key] { WritePendingCopy(key); });
   };
@@ -84,9 +90,8 @@ void RaftReplica::WritePendingCopy(CopyKey key) {
 
 std::vector<CopySource> RaftReplica::ListPendingCopies() const {
   std::vector<CopySource> sources;
-  for (const auto& [key, copy] : pending_copies_) {
-    if (key.first != CopyReason::kCutoff) sources.push_back(copy.source);
-  }
+  sources.reserve(pending_copies_.size());
+  for (const auto& [key, copy] : pending_copies_) sources.push_back(copy.source);
   return sources;
 }
 

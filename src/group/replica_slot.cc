@@ -293,8 +293,9 @@ std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const StoredReplica& s
   if (replica_->IsContradictedBy(snapshot.raft_state.base.term_history, position.index)) {
     return CopyReason::kDiverged;
   }
-  // The replica's own files may be the last readable copy of some records.
-  if (snapshot.damaged && !replica_->repair().HasWrongContents()) return CopyReason::kDamage;
+  // The replica's own files may be the last readable copy of some records, even if they have
+  // damage elsewhere.
+  if (snapshot.damaged) return CopyReason::kDamage;
   return std::nullopt;
 }
 

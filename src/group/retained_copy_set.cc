@@ -54,8 +54,12 @@ void RetainedCopySet::AddCopy(GroupDirectory& directory, CopySource source, Call
                      done = std::move(done)](const Status& status) mutable {
     if (status.ok()) {
       OnCopyWritten(std::move(copy), *size_bytes);
-    } else if (copy.reason != CopyReason::kCutoff &&
-               !FindCopy(copy.group, copy.reason, copy.position)) {
+    } else if (copy.reason == CopyReason::kCutoff && status.code() == StatusCode::kDiskFull) {
+      spdlog::error("group {:016x} expires records without a cutoff copy: {}",
+                    ToInteger(copy.group), status.ToString());
+      unwritten_copies_.erase({copy.group, copy.reason, copy.position});
+      return done(Status::Ok());
+    } else if (!FindCopy(copy.group, copy.reason, copy.position)) {
       unwritten_copies_.emplace(copy.group, copy.reason, copy.position);
     }
     done(status);

@@ -25,6 +25,7 @@ class RetainedCopySet {
   Status AddCopyNow(CopySource source);
   // Writes a copy after the earlier operations of `directory`, and before its later ones, unless
   // FindCopy has an equal one. It fills in the name, time and size. `done` does not run inline.
+  // On a full disk, it skips a copy with CopyReason::kCutoff, since expiry has to free the space.
   void AddCopy(GroupDirectory& directory, CopySource source, Callback<Status> done);
   // Starts deleting the copy, if it exists. It is listed again if that fails.
   void DeleteCopy(const std::string& name);
@@ -33,8 +34,7 @@ class RetainedCopySet {
   // Both return only durable copies.
   const RetainedCopy* FindCopy(GroupId group, CopyReason reason, LogPosition position) const;
   std::vector<RetainedCopy> ListCopies() const;
-  // Returns the number of copies whose last AddCopy has failed. It omits those with
-  // CopyReason::kCutoff, which are not retried.
+  // Returns the number of copies whose last AddCopy has failed.
   std::size_t GetUnwrittenCount() const { return unwritten_copies_.size(); }
 
  private:

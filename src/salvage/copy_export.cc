@@ -1,6 +1,6 @@
 #include "salvage/copy_export.h"
 
-#include <map>
+#include <set>
 
 #include "base/error.h"
 #include "bucket/state/commands.h"
@@ -19,6 +19,15 @@ namespace {
 constexpr std::uint64_t kCacheBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kReadBytes = std::uint64_t{4} << 20;
 
+using KeySet = std::set<std::string, std::less<>>;
+
+void EraseKeys(KeySet& keys, const KeyRegion& region) {
+  auto key = keys.lower_bound(region.range.low);
+  while (key != keys.end() && *key < region.range.high) {
+    key = region.slots.Contains(*key) ? keys.erase(key) : std::next(key);
+  }
+}
+
 // Runs a group's state machine without a replica. The calling thread acts as its event loop.
 class OfflineReplica final : private bucket::WriteObserver {
  public:
@@ -33,6 +42,7 @@ class OfflineReplica final : private bucket::WriteObserver {
     unreadable_keys_ = std::move(store->unreadable_keys);
     keys_without_times_ = std::move(store->keys_without_times);
     erased_keys_ = std::move(store->erased_keys);
+    shadowed_keys_ = std::move(store->shadowed_keys);
     checkpoint_retention_version_ = state_.retention.setting_version;
     auto opened = AwaitResult<Result<OpenedStore>>([&](auto done) {
       storage_->OpenStore(
@@ -45,7 +55,8 @@ class OfflineReplica final : private bucket::WriteObserver {
     return Status::Ok();
   }
 
-  Status ApplyEntry(const raft::Entry& entry) {
+  Status ApplyEntry(const raft::Entry& entry, bool is_committed) {
+    uncommitted_position_ = is_committed ? std::nullopt : std::optional(entry.position);
     bucket::ApplyContext context{loop_, state_};
     if (entry.IsForcedRecovery()) bucket::ApplyForcedRecovery(context);
     if (entry.type != raft::EntryType::kCommand) return Status::Ok();
@@ -59,8 +70,13 @@ class OfflineReplica final : private bucket::WriteObserver {
     return Status::Ok();
   }
 
-  Status WriteBackup(LogPosition position, BackupWriter& writer) {
-    SalvageOrigin origin{state_.group, position, bucket::ListCompleteRegions(state_)};
+  Status WriteBackup(const replication::StoredReplica& stored, BackupWriter& writer) {
+    SalvageOrigin origin{state_.group, stored.GetLastPosition(),
+                         bucket::ListCompleteRegions(state_)};
+    raft::TermHistory history = stored.raft_state.base.term_history;
+    for (const raft::Entry& entry : stored.raft_state.entries) history.Append(entry.position);
+    origin.term_starts = history.starts();
+    origin.uncommitted_writes = std::move(uncommitted_writes_);
     if (max_cutoff_ != Timestamp::min()) origin.cutoff = max_cutoff_;
     origin.retention_version = state_.retention.setting_version;
     origin.checkpoint_retention_version = checkpoint_retention_version_;
@@ -81,12 +97,10 @@ class OfflineReplica final : private bucket::WriteObserver {
     return writer.FinishSalvage(std::move(origin));
   }
 
-  Status WriteUnverifiedInserts(BackupWriter& writer) const {
-    for (const auto& [key, value] : unverified_inserts_) {
-      RP_RETURN_IF_ERROR(writer.AddRecord(key, value));
-    }
-    return Status::Ok();
+  Status WriteUnverifiedInserts(BackupWriter& writer) {
+    return WriteKeys(unverified_keys_, writer);
   }
+  Status WriteShadowedRecords(BackupWriter& writer) { return WriteKeys(shadowed_keys_, writer); }
 
   Status WriteStagedRecords(BackupWriter& writer) {
     CoverageSet staged_keys;
@@ -105,20 +119,23 @@ class OfflineReplica final : private bucket::WriteObserver {
     const KeyRegion region = mutation.kind == wire::Mutation::ERASE_RANGE
                                  ? mutation.GetErasedRegion()
                                  : KeyRegion{KeyRange::ForKey(mutation.key)};
-    auto insert = unverified_inserts_.lower_bound(region.range.low);
-    while (insert != unverified_inserts_.end() && insert->first < region.range.high) {
-      insert = region.slots.Contains(insert->first) ? unverified_inserts_.erase(insert)
-                                                    : std::next(insert);
-    }
+    RecordWrite(region);
+    EraseKeys(unverified_keys_, region);
+    EraseKeys(shadowed_keys_, region);
     if (!mutation.IsStoring()) return erased_keys_.Add(region.range, region.slots);
     if (mutation.kind != wire::Mutation::INSERT || mutation.is_key_absent) return;
     const KeyRegion key = KeyRegion::ForKey(mutation.key);
     if (unreadable_keys_.ListGapRegions(key).empty() && !erased_keys_.ListGapRegions(key).empty()) {
-      unverified_inserts_.emplace(mutation.key, mutation.value);
+      unverified_keys_.emplace(mutation.key);
     }
   }
   void OnBlocksStored(const bucket::MutationView& /*mutation*/,
-                      std::span<const ListedBlock> /*blocks*/) override {}
+                      std::span<const ListedBlock> blocks) override {
+    RecordWrite({GetListBounds(blocks)});
+  }
+  void RecordWrite(const KeyRegion& region) {
+    if (uncommitted_position_) uncommitted_writes_.push_back({*uncommitted_position_, region});
+  }
   void OnKeyLoaded(const Status& status) override {
     load_status_ = status;
     loop_.Stop();
@@ -144,7 +161,18 @@ class OfflineReplica final : private bucket::WriteObserver {
     return Status::Ok();
   }
 
-  Status WriteRegion(const KeyRegion& region, BackupWriter& writer) {
+  Status WriteKeys(const KeySet& keys, BackupWriter& writer) {
+    if (keys.empty()) return Status::Ok();
+    for (const KeyRegion& region : bucket::ListCompleteRegions(state_)) {
+      for (const KeyRegion& part : unreadable_keys_.ListCoveredRegions(region)) {
+        RP_RETURN_IF_ERROR(WriteRegion(part, writer, &keys));
+      }
+    }
+    return Status::Ok();
+  }
+
+  // Writes the records of `keys`, or those that are certain if that is null.
+  Status WriteRegion(const KeyRegion& region, BackupWriter& writer, const KeySet* keys = nullptr) {
     const std::shared_ptr<RangeSnapshot> snapshot = bucket::PinRegion(state_, region);
     for (KeyRange unread = region.range; !unread.empty();) {
       const auto read = AwaitResult<Result<ReadResult>>(
@@ -153,7 +181,10 @@ class OfflineReplica final : private bucket::WriteObserver {
       const Result<DecodedEntries> decoded = DecodeRuns(read->runs, read->covered);
       if (!decoded) return decoded.error();
       for (const Entry& entry : decoded->entries) {
-        if (unverified_inserts_.contains(entry.key)) continue;
+        const bool is_selected = keys != nullptr ? keys->contains(entry.key)
+                                                 : !unverified_keys_.contains(entry.key) &&
+                                                       !shadowed_keys_.contains(entry.key);
+        if (!is_selected) continue;
         RP_RETURN_IF_ERROR(writer.AddRecord(entry.key, entry.value));
       }
       unread.low = read->covered.high;
@@ -172,7 +203,10 @@ class OfflineReplica final : private bucket::WriteObserver {
   CoverageSet keys_without_times_;
   CoverageSet erased_keys_;
   // The inserts of unreadable keys, which the cluster has refused if it had the key.
-  std::map<std::string, std::string, std::less<>> unverified_inserts_;
+  KeySet unverified_keys_;
+  KeySet shadowed_keys_;
+  std::optional<LogPosition> uncommitted_position_;  // Of the entry that is being applied.
+  std::vector<LoggedWrite> uncommitted_writes_;
   Timestamp max_cutoff_;
   std::uint64_t checkpoint_retention_version_ = 0;
 };
@@ -192,7 +226,8 @@ Status ReplayCopy(const FoundCopy& copy, const std::string& work_directory,
                   OfflineReplica& replica) {
   RP_RETURN_IF_ERROR(replica.Open(copy.stored->manifest, copy.state_path, work_directory));
   for (const raft::Entry& entry : copy.stored->raft_state.entries) {
-    RP_RETURN_IF_ERROR(replica.ApplyEntry(entry));
+    RP_RETURN_IF_ERROR(
+        replica.ApplyEntry(entry, entry.position.index <= copy.stored->raft_state.commit_index));
   }
   return Status::Ok();
 }
@@ -209,11 +244,15 @@ Result<BackupSummary> ExportCopy(const FoundCopy& copy, const BackupSummary& hea
   BackupWriter writer(directory, {.summary = header});
   const auto write_backups = [&] {
     RP_RETURN_IF_ERROR(ReplayCopy(copy, work_directory, replica));
-    RP_RETURN_IF_ERROR(replica.WriteBackup(copy.stored->GetLastPosition(), writer));
+    RP_RETURN_IF_ERROR(replica.WriteBackup(*copy.stored, writer));
     RP_RETURN_IF_ERROR(WriteSideBackup(
         fmt::format("{}/{}", directory, kUnverifiedDirectoryName), header,
         [&](BackupWriter& side_writer) { return replica.WriteUnverifiedInserts(side_writer); },
         result.unverified_count));
+    RP_RETURN_IF_ERROR(WriteSideBackup(
+        fmt::format("{}/{}", directory, kOlderDirectoryName), header,
+        [&](BackupWriter& side_writer) { return replica.WriteShadowedRecords(side_writer); },
+        result.older_count));
     return WriteSideBackup(
         fmt::format("{}/{}", directory, kStagedDirectoryName), header,
         [&](BackupWriter& side_writer) { return replica.WriteStagedRecords(side_writer); },

@@ -1,5 +1,6 @@
 #include "salvage/readable_store.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 #include "format/commit_time_column.h"
 #include "runtime/posix_file_system.h"
 #include "storage/bad_sectors.h"
+#include "storage/bloom_filter.h"
 #include "storage/partition/manifest.h"
 #include "storage/segment/segment_rebuild.h"
 
@@ -61,23 +63,26 @@ Status LinkSegmentFile(const std::string& source_path, const storage::SegmentFil
   if (size_bytes != file.size_bytes() || error) {
     RP_RETURN_IF_ERROR(CopySegmentFile(**source, size_bytes, file));
   }
-  // It replaces the link, not its target. RemoveDamagedRanges finds the damage that remains.
+  // It replaces the link, not its target. PartitionInspector finds the damage that remains.
   const Result<bool> rebuilt =
       storage::RebuildSegmentFile(GetPosixFileSystem(), file.path(), /*open_file=*/nullptr);
   return rebuilt || rebuilt.error().code() == StatusCode::kCorruption ? Status::Ok()
                                                                       : rebuilt.error();
 }
 
-// `block` is empty if it is damaged.
-using BlockVisitor =
-    absl::FunctionRef<Status(const KeyRange& range, const Slice& block, bool has_intact_times)>;
+struct VisitedBlock {
+  KeyRange range;
+  Slice bytes;  // Empty if the block is damaged.
+  bool has_intact_times = false;
+  std::shared_ptr<const storage::TableContents> table;  // Null if the index is damaged.
+};
 
-Status VisitBlocks(const storage::TableRef& table, const KeyRange& range, BlockVisitor visit) {
+Status VisitBlocks(const storage::TableRef& table, const KeyRange& range,
+                   absl::FunctionRef<Status(const VisitedBlock&)> visit) {
   const auto contents =
       storage::TableContents::Load(table.table->location, storage::IoMode::kBlocking);
   if (!contents) {
-    if (contents.error().code() != StatusCode::kCorruption) return contents.error();
-    return visit(range, {}, /*has_intact_times=*/false);
+    return contents.error().code() == StatusCode::kCorruption ? visit({range}) : contents.error();
   }
   const storage::BlockInterval interval = (*contents)->FindOverlappingBlocks(range);
   for (std::size_t index = interval.begin; index < interval.end; ++index) {
@@ -90,54 +95,97 @@ Status VisitBlocks(const storage::TableRef& table, const KeyRange& range, BlockV
     const auto columns =
         (*contents)->ReadCommitTimeColumns({index, index + 1}, storage::IoMode::kBlocking);
     RP_RETURN_IF_ERROR(
-        visit(range.Intersect({std::string(info.first_key), KeyRange::ForKey(info.last_key).high}),
-              block, !block.empty() && columns && VerifyCommitTimes(block, columns->front())));
+        visit({range.Intersect({std::string(info.first_key), KeyRange::ForKey(info.last_key).high}),
+               block, !block.empty() && columns && VerifyCommitTimes(block, columns->front()),
+               *contents}));
   }
   return Status::Ok();
 }
 
-// A damaged block may have overwritten or erased the records of the older runs, so those go too.
-Status RemoveDamagedRanges(storage::PartitionRuns& partition, ReadableStore& store) {
-  auto readable_runs = std::make_shared<storage::RunList>(*partition.runs);
-  for (const storage::Run& run : partition.runs->runs()) {
-    for (const storage::TableRef& table : run.tables) {
-      const auto inspect_block = [&](const KeyRange& range, const Slice& block, bool has_times) {
-        if (block.empty()) {
-          readable_runs->EraseRange(range, {.newest = run.sequence});
-          store.unreadable_keys.Add(range, table.filter.slots);
-        } else if (!has_times) {
-          store.keys_without_times.Add(range, table.filter.slots);
-        }
-        return Status::Ok();
-      };
-      RP_RETURN_IF_ERROR(VisitBlocks(table, table.clip, inspect_block));
+// Removes the damaged blocks from one partition, and finds what they may have changed.
+class PartitionInspector {
+ public:
+  PartitionInspector(storage::PartitionRuns& partition, ReadableStore& store)
+      : partition_(partition), store_(store) {}
+
+  Status Inspect() {
+    RP_RETURN_IF_ERROR(RemoveDamagedBlocks());
+    for (const KeyRegion& region : store_.unreadable_keys.ListCoveredRegions({partition_.range})) {
+      RP_RETURN_IF_ERROR(ClassifyKeys(region.range));
     }
+    return Status::Ok();
   }
-  partition.runs = std::move(readable_runs);
-  return Status::Ok();
-}
 
-// Requires RemoveDamagedRanges, which leaves only the entries that are newer than the damage.
-Status FindErasedKeys(const storage::PartitionRuns& partition, ReadableStore& store) {
-  const auto add_tombstones = [&](const KeyRange& range, const Slice& block, bool /*has_times*/) {
-    const Result<DecodedEntries> decoded = DecodeBlock(block);
-    if (!decoded) return decoded.error();
-    for (const Entry& entry : decoded->entries) {
-      if (entry.tombstone && range.Contains(entry.key)) {
-        store.erased_keys.Add(KeyRange::ForKey(entry.key));
+ private:
+  struct DamagedBlock {
+    storage::RunSequence sequence = 0;
+    SlotMask slots;
+    VisitedBlock block;
+  };
+
+  Status RemoveDamagedBlocks() {
+    auto readable_runs = std::make_shared<storage::RunList>(*partition_.runs);
+    for (const storage::Run& run : partition_.runs->runs()) {
+      for (const storage::TableRef& table : run.tables) {
+        RP_RETURN_IF_ERROR(VisitBlocks(table, table.clip, [&](const VisitedBlock& block) {
+          if (block.bytes.empty()) {
+            readable_runs->EraseRange(block.range, {run.sequence, run.sequence});
+            store_.unreadable_keys.Add(block.range, table.filter.slots);
+            damaged_blocks_.push_back({run.sequence, table.filter.slots, block});
+          } else if (!block.has_intact_times) {
+            store_.keys_without_times.Add(block.range, table.filter.slots);
+          }
+          return Status::Ok();
+        }));
+      }
+    }
+    partition_.runs = std::move(readable_runs);
+    return Status::Ok();
+  }
+
+  // The table's Bloom filter proves that a damaged block lacks most keys of its range.
+  bool MayBeShadowed(std::string_view key, storage::RunSequence sequence) const {
+    return std::ranges::any_of(damaged_blocks_, [&](const DamagedBlock& damaged) {
+      const VisitedBlock& block = damaged.block;
+      return damaged.sequence > sequence && block.range.Contains(key) &&
+             damaged.slots.Contains(key) &&
+             (block.table == nullptr ||
+              storage::MatchesFilter(block.table->GetFilter(), storage::HashFilterKey(key)));
+    });
+  }
+
+  // Judges the newest readable entry of each key. The runs come newest first.
+  Status ClassifyKeys(const KeyRange& range) {
+    absl::flat_hash_set<std::string> seen_keys;
+    for (const storage::Run& run : partition_.runs->runs()) {
+      for (const storage::TableRef& table : run.FindOverlappingTables(range)) {
+        const auto classify_block = [&](const VisitedBlock& block) {
+          const Result<DecodedEntries> decoded = DecodeBlock(block.bytes);
+          if (!decoded) return decoded.error();
+          for (const Entry& entry : decoded->entries) {
+            if (block.range.Contains(entry.key) && table.filter.Matches(entry.key) &&
+                seen_keys.emplace(std::string(entry.key)).second) {
+              ClassifyEntry(entry, run.sequence);
+            }
+          }
+          return Status::Ok();
+        };
+        RP_RETURN_IF_ERROR(VisitBlocks(table, table.clip.Intersect(range), classify_block));
       }
     }
     return Status::Ok();
-  };
-  for (const KeyRegion& region : store.unreadable_keys.ListCoveredRegions({partition.range})) {
-    for (const storage::Run& run : partition.runs->runs()) {
-      for (const storage::TableRef& table : run.FindOverlappingTables(region.range)) {
-        RP_RETURN_IF_ERROR(VisitBlocks(table, table.clip.Intersect(region.range), add_tombstones));
-      }
-    }
   }
-  return Status::Ok();
-}
+
+  void ClassifyEntry(const Entry& entry, storage::RunSequence sequence) {
+    const bool may_be_shadowed = MayBeShadowed(entry.key, sequence);
+    if (entry.tombstone && !may_be_shadowed) store_.erased_keys.Add(KeyRange::ForKey(entry.key));
+    if (!entry.tombstone && may_be_shadowed) store_.shadowed_keys.emplace(entry.key);
+  }
+
+  storage::PartitionRuns& partition_;
+  ReadableStore& store_;
+  std::vector<DamagedBlock> damaged_blocks_;
+};
 
 }  // namespace
 
@@ -154,8 +202,7 @@ Result<ReadableStore> PrepareReadableStore(const std::string& manifest,
   }
   ReadableStore store;
   for (storage::PartitionRuns& partition : state->partitions) {
-    Status status = RemoveDamagedRanges(partition, store);
-    if (status.ok()) status = FindErasedKeys(partition, store);
+    const Status status = PartitionInspector(partition, store).Inspect();
     if (!status.ok()) return MakeError(status);
   }
   store.manifest = storage::EncodeCheckpoint(state->partitions).manifest;

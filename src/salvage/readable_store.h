@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "routing/coverage_set.h"
@@ -10,11 +11,14 @@ namespace rpstore::salvage {
 // A store that opens and has no damage.
 struct ReadableStore {
   std::string manifest;
-  // The keys whose records may be missing from it. Those that it has are the newest versions.
+  // The keys whose records may be missing from it.
   CoverageSet unreadable_keys;
+  // The keys of the records that a damaged block may have overwritten or erased. Every other record
+  // is the newest version.
+  std::set<std::string, std::less<>> shadowed_keys;
   // The keys of blocks whose records are intact, but whose commit times are not.
   CoverageSet keys_without_times;
-  // The keys of `unreadable_keys` that were erased after the damaged blocks were written.
+  // The keys of `unreadable_keys` that are known to be erased.
   CoverageSet erased_keys;
 };
 

@@ -1,7 +1,13 @@
 #include "salvage/salvage.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <cerrno>
 #include <filesystem>
+#include <thread>
 
 #include "base/error.h"
 #include "membership/saved_view_file.h"
@@ -10,6 +16,30 @@
 
 namespace rpstore {
 namespace {
+
+// Keeps a node from starting on a directory, but not another `salvage` from reading it.
+class SharedDirectoryLock {
+ public:
+  explicit SharedDirectoryLock(const std::string& path)
+      : descriptor_(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
+  SharedDirectoryLock(const SharedDirectoryLock&) = delete;
+  SharedDirectoryLock& operator=(const SharedDirectoryLock&) = delete;
+  ~SharedDirectoryLock() { close(descriptor_); }
+
+  // Returns false if a node runs. A read-only network file system may refuse the lock, and has
+  // none.
+  bool Acquire() const {
+    // A killed process keeps its locks until the kernel has freed its memory.
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      if (flock(descriptor_, LOCK_SH | LOCK_NB) == 0 || errno != EWOULDBLOCK) return true;
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
+    return false;
+  }
+
+ private:
+  const int descriptor_;
+};
 
 Status CheckDataDirectory(const std::string& path) {
   const auto names = GetPosixFileSystem().ListDirectory(path);
@@ -73,9 +103,8 @@ Status SalvageDirectory(const SalvageOptions& options) {
   RP_RETURN_IF_ERROR(CheckDataDirectory(options.data_directory));
   RP_RETURN_IF_ERROR(CreateOutputDirectory(options));
   FileSystem& file_system = GetPosixFileSystem();
-  const auto lock = file_system.LockDirectory(options.data_directory);
-  // A read-only network file system may refuse the lock, and has no running node.
-  const bool is_running = !lock && lock.error().code() == StatusCode::kUnavailable;
+  const SharedDirectoryLock lock(options.data_directory);
+  const bool is_running = !lock.Acquire();
   if (is_running) options.report_running_node();
   BackupSummary header{.start_time =
                            std::chrono::floor<Timestamp::duration>(Timestamp::clock::now())};

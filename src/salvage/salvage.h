@@ -7,8 +7,10 @@
 
 namespace rpstore {
 
-// Plain backups inside the directory of a salvaged one, for records that the cluster may never have
-// served: the inserts of unreadable keys, and the records of incomplete incoming handoffs.
+// Plain backups inside the directory of a salvaged one, for records that may not be current: those
+// that a damaged block may have replaced, the inserts of unreadable keys, and the records of
+// incomplete incoming handoffs.
+inline constexpr std::string_view kOlderDirectoryName = "older";
 inline constexpr std::string_view kUnverifiedDirectoryName = "unverified";
 inline constexpr std::string_view kStagedDirectoryName = "staged";
 
@@ -17,6 +19,7 @@ struct SalvagedCopy {
   // After an error there is no backup. Nor is there one if the copy has no region and no record.
   Result<BackupSummary> summary;
   Status log_status;  // An error if the copy may have had later log entries.
+  std::uint64_t older_count = 0;
   std::uint64_t unverified_count = 0;
   std::uint64_t staged_count = 0;
 

@@ -40,6 +40,16 @@ Result<wire::BackupPart> ReadPart(const std::string& directory, std::uint64_t in
   return MakeError(StatusCode::kInvalidArgument, "{} is not a part of a backup", path);
 }
 
+wire::SalvagedEntry& EncodeEntry(LogPosition position, wire::SalvagedEntry& message) {
+  message.set_term(ToInteger(position.term));
+  message.set_index(ToInteger(position.index));
+  return message;
+}
+
+LogPosition DecodeEntryPosition(const wire::SalvagedEntry& message) {
+  return {Term{message.term()}, LogIndex{message.index()}};
+}
+
 void EncodeOrigin(const SalvageOrigin& origin, wire::SalvageOrigin& message) {
   message.set_group(ToInteger(origin.group));
   message.set_last_term(ToInteger(origin.position.term));
@@ -50,6 +60,10 @@ void EncodeOrigin(const SalvageOrigin& origin, wire::SalvageOrigin& message) {
   }
   for (const KeyRegion& region : origin.erased_regions) {
     ToWire(region, *message.add_erased_regions());
+  }
+  for (const LogPosition start : origin.term_starts) EncodeEntry(start, *message.add_term_starts());
+  for (const auto& [position, region] : origin.uncommitted_writes) {
+    ToWire(region, *EncodeEntry(position, *message.add_uncommitted_writes()).mutable_region());
   }
   message.set_retention_version(origin.retention_version);
   message.set_checkpoint_retention_version(origin.checkpoint_retention_version);
@@ -65,6 +79,12 @@ SalvageOrigin DecodeOrigin(const wire::SalvageOrigin& message) {
   }
   for (const wire::Range& range : message.erased_regions()) {
     origin.erased_regions.push_back(ParseRegion(range));
+  }
+  for (const wire::SalvagedEntry& start : message.term_starts()) {
+    origin.term_starts.push_back(DecodeEntryPosition(start));
+  }
+  for (const wire::SalvagedEntry& write : message.uncommitted_writes()) {
+    origin.uncommitted_writes.push_back({DecodeEntryPosition(write), ParseRegion(write.region())});
   }
   origin.retention_version = message.retention_version();
   origin.checkpoint_retention_version = message.has_checkpoint_retention_version()

@@ -15,6 +15,11 @@
 
 namespace rpstore {
 
+struct LoggedWrite {
+  LogPosition position;
+  KeyRegion region;
+};
+
 // The copy of a replica from which `rpstore salvage` wrote a backup. A key that the backup lacks
 // was absent from that copy only if it is in `regions`, not in `unreadable_regions` and not
 // expired.
@@ -31,6 +36,10 @@ struct SalvageOrigin {
   std::uint64_t retention_version = 0;  // Of the setting `retention` at `position`.
   // `cutoff` does not reflect the settings before this version. 0.7.0 did not record it.
   std::uint64_t checkpoint_retention_version = 0;
+  std::vector<LogPosition> term_starts;  // See raft::TermHistory.
+  // The writes of the entries that the copy did not know to be committed. A later term of the group
+  // may have replaced those.
+  std::vector<LoggedWrite> uncommitted_writes;
 };
 
 struct BackupSummary {

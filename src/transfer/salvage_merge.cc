@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "raft/generation.h"
+#include "raft/term_history.h"
 #include "routing/coverage_set.h"
 #include "transfer/bulk_writer.h"
 
@@ -89,6 +90,20 @@ std::vector<KeyRegion> ListRegionsWithoutBase(const SalvageOrigin& salvaged,
   return regions.ListCoveredRegions({range});
 }
 
+// Returns the keys that `base` has written in entries which the log of `salvaged` may lack.
+std::vector<KeyRegion> ListDivergedRegions(const SalvageOrigin& salvaged,
+                                           const SalvageOrigin& base) {
+  const raft::TermHistory history(salvaged.term_starts);
+  CoverageSet keys;
+  for (const auto& [position, region] : base.uncommitted_writes) {
+    if (position.term != salvaged.position.term &&
+        !history.Includes(position, salvaged.position.index)) {
+      keys.Add(region.range, region.slots);
+    }
+  }
+  return keys.ListCoveredRegions({KeyRange::All()});
+}
+
 // Returns the origin of `salvaged` if it may be merged against `base`.
 Result<const SalvageOrigin*> CheckBase(const VerifiedBackup& salvaged, const VerifiedBackup& base) {
   const std::optional<SalvageOrigin>& origin = salvaged.summary.salvage_origin;
@@ -140,7 +155,7 @@ class ChangeWriter {
       ++summary_.skipped_count;
       return Status::Ok();
     }
-    if (!change.base_value) {
+    if (!change.base_value && !change.has_diverged_base) {
       return inserts_.Add(std::move(change.key), std::move(change.salvaged_value).value_or(""));
     }
     const auto promise = std::make_shared<std::promise<Result<std::string>>>();
@@ -182,7 +197,7 @@ class ChangeWriter {
       ++summary_.undetermined_count;
       return Status::Ok();
     }
-    if (live_value != change.base_value) {
+    if (live_value != change.base_value || change.has_diverged_base) {
       return CountRefusal(change.key, {StatusCode::kAlreadyExists, ""});
     }
     if (!options_.overwrite) {
@@ -228,6 +243,7 @@ Status ListSalvagedChanges(const VerifiedBackup& salvaged, const VerifiedBackup&
   if (!origin) return origin.error();
   AbsenceClassifier absences(**origin, *base.summary.salvage_origin);
   RegionSweep without_base(ListRegionsWithoutBase(**origin, *base.summary.salvage_origin, range));
+  RegionSweep diverged(ListDivergedRegions(**origin, *base.summary.salvage_origin));
   SalvagedReader salvaged_reader(salvaged, range);
   BackupReader base_reader(base.directory, 0, base.summary.part_count, range);
   Result<const Entry*> next_salvaged = salvaged_reader.ReadRecord();
@@ -246,8 +262,9 @@ Status ListSalvagedChanges(const VerifiedBackup& salvaged, const VerifiedBackup&
                                 : old_entry == nullptr || old_entry->value != new_entry->value;
     if (is_changed) {
       const bool has_base = old_entry != nullptr || !without_base.Contains(key);
-      RP_RETURN_IF_ERROR(consume({std::string(key), CopyValue(old_entry), CopyValue(new_entry),
-                                  has_base, absence == Absence::kErasedOrExpired}));
+      RP_RETURN_IF_ERROR(
+          consume({std::string(key), CopyValue(old_entry), CopyValue(new_entry), has_base,
+                   absence == Absence::kErasedOrExpired, diverged.Contains(key)}));
     }
     if (new_entry != nullptr) next_salvaged = salvaged_reader.ReadRecord();
     if (old_entry != nullptr) next_base = base_reader.ReadRecord();
@@ -262,6 +279,7 @@ MergeSummary MergeSalvagedBackup(Client& client, const VerifiedBackup& salvaged,
   MergeSummary summary = writer.Finish(ListSalvagedChanges(
       salvaged, base, options.range,
       [&writer](SalvagedChange change) { return writer.AddChange(std::move(change)); }));
+  summary.has_unreadable_keys = !ListUnreadableRegions(salvaged, options.range).empty();
   if (summary.skipped_count > 0) {
     summary.skipped_regions = ListRegionsWithoutBase(*salvaged.summary.salvage_origin,
                                                      *base.summary.salvage_origin, options.range);

@@ -23,6 +23,9 @@ struct SalvagedChange {
   // The copy lacks the key, but a retention period that it no longer knows may have expired it. So
   // the change must not be applied.
   bool may_have_expired = false;
+  // The base has a write of the key that the copy's history lacks. So `base_value` is not the state
+  // from which the copy continued, and the change is a conflict.
+  bool has_diverged_base = false;
 
   bool operator==(const SalvagedChange&) const = default;
 };
@@ -40,6 +43,7 @@ struct MergeSummary {
   std::uint64_t deferred_count = 0;        // Puts and erasures that need `overwrite`.
   std::uint64_t skipped_count = 0;         // Records without SalvagedChange::has_base.
   std::vector<KeyRegion> skipped_regions;  // Contain those records.
+  bool has_unreadable_keys = false;        // See ListUnreadableRegions.
   std::uint64_t undetermined_count = 0;    // Keys with SalvagedChange::may_have_expired.
 };
 

@@ -3,6 +3,7 @@
 import json
 import re
 import shlex
+from datetime import datetime, timezone
 from pathlib import Path
 
 from harness import wait_until
@@ -85,6 +86,48 @@ def test_lagging_intact_copy_undoes_no_later_write(cluster, tmp_path):
     copies = salvage_members(cluster, cluster.nodes, group, tmp_path)
     erase_and_restore(cluster, copies, copies[0][2])
     assert scan_records(cluster, "--timeout", "60s") == records
+
+
+def test_damaged_block_of_late_records_erases_no_older_record(start_cluster, tmp_path):
+    cluster = start_cluster(init_options=["--placement", "scatter"])
+    cluster.wait_until_groups_are_founded()
+    records = make_records("R1/", 5000)
+    late_records = records[::100]
+    import_records(cluster, [record for record in records if record not in late_records])
+    run_until_success(cluster, "compact", "--all")
+    group = find_group(cluster, "R1/")
+    old_paths = set(tmp_path.rglob("*.seg"))
+    import_records(cluster, late_records)
+    run_until_success(cluster, "compact", "--route", "R2")  # Flushes them, and merges nothing.
+    for node in cluster.nodes:
+        node.stop()
+    for path in set(tmp_path.rglob("*.seg")) - old_paths:
+        with path.open("r+b") as file:
+            file.write(bytes(2000))
+    for node in cluster.nodes:
+        node.start()
+
+    copies = salvage_members(cluster, cluster.nodes, group, tmp_path)
+    erase_and_restore(cluster, copies, copies[0][2])
+    assert len(scan_records(cluster, "--timeout", "60s")) > 4500
+    if (older_directory := copies[0][1] / "older").exists():
+        for options in copies[0][2]:
+            cluster.run_command("restore", older_directory, *shlex.split(options))
+    assert scan_records(cluster) == [record for record in records if record not in late_records]
+
+
+def test_chain_needs_a_point_from_before_the_erasure(cluster, tmp_path):
+    records = make_records("R1/", 10)
+    import_records(cluster, records)
+    cluster.run_command("backup", tmp_path / "chain", "--incremental")
+    erasure_time = datetime.now(timezone.utc).isoformat()
+    options = ["--group", find_group(cluster, "R1/"), "--from", "R1/", "--to", "R2/"]
+    cluster.run_command("erase-range", "--no-count", *options[2:])
+    cluster.run_command("backup", tmp_path / "chain", "--incremental")
+    result = cluster.run_command("restore", tmp_path / "chain", *options, check=False)
+    assert result.returncode == 2 and "--as-of" in result.stderr, result
+    cluster.run_command("restore", tmp_path / "chain", *options, "--as-of", erasure_time)
+    assert scan_records(cluster) == records
 
 
 def test_ranges_of_an_outdated_copy_erase_nothing_in_other_groups(start_cluster, tmp_path):

@@ -186,6 +186,20 @@ def test_merge_skips_the_records_that_the_base_could_not_read(cluster, tmp_path)
     assert result.returncode == 1 and "No base: [" in result.stderr, result
 
 
+def test_merge_of_a_damaged_copy_needs_a_fallback(cluster, tmp_path):
+    for name in ("intact", "damaged"):
+        shutil.unpack_archive(FIXTURE_DIRECTORY / "095b997.tar.xz", tmp_path / name)
+    segment = max((tmp_path / "damaged/node0").rglob("*.seg"), key=lambda path: path.stat().st_size)
+    segment.unlink()
+    assert run_salvage(tmp_path / "damaged/node0", tmp_path / "copy").returncode == 3
+    salvage_backups(tmp_path / "intact/node0", tmp_path / "base")
+    name = f"{segment.parents[1].name}-live"
+    merge = ["restore", tmp_path / "copy" / name, "--base", tmp_path / "base" / name]
+    result = cluster.run_command(*merge, check=False)
+    assert result.returncode == 1 and "--fallback" in result.stderr, result
+    cluster.run_command(*merge, "--fallback", tmp_path / "base" / name)
+
+
 def test_runbook_restores_the_records_that_a_wrong_retention_period_expired(cluster, tmp_path):
     import_expirable_records(cluster)
     records = scan_records(cluster)

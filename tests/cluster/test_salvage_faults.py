@@ -1,5 +1,7 @@
 """`rpstore salvage` loses only what it cannot read, and names the disk that has failed."""
 
+import fcntl
+import os
 import re
 import shutil
 import subprocess
@@ -58,6 +60,14 @@ def find_segment(directory):
 
 def test_output_needs_no_symbolic_links(stopped_directory, run_salvage):
     result = run_salvage(stopped_directory)
+    assert (result.returncode, count_records(result)) == (0, RECORD_COUNT), result
+
+
+def test_concurrent_command_is_no_running_node(stopped_directory, run_salvage):
+    descriptor = os.open(stopped_directory, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_SH)
+    result = run_salvage(stopped_directory)
+    os.close(descriptor)
     assert (result.returncode, count_records(result)) == (0, RECORD_COUNT), result
 
 

@@ -72,8 +72,7 @@ TEST_F(DiscardedRangeTest, UnwrittenBaseSurvivesARestart) {
   GetMachine(survivor_).disk().ClearErrors();
   ASSERT_TRUE(cluster_.HealAll().ok());
   world_.RunFor(10s);
-  EXPECT_KNOWN_BUG("restart-drops-unwritten-copy",
-                   !GetMachine(survivor_).disk().ListFiles("/retained/").empty());
+  ExpectCopyOnceTheDiskRecovers(survivor_, "base");
 }
 
 TEST_F(DiscardedRangeTest, DeletionOfTheNomineeWaitsForItsBase) {

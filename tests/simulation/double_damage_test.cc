@@ -76,6 +76,21 @@ TEST_F(DoubleDamageTest, ThirdMemberThatNeedsASnapshotRepairsBoth) {
   EXPECT_EQ(cluster_.CheckReplicasAgree().ToString(), "ok");
 }
 
+TEST_F(DoubleDamageTest, ThirdMemberWithOtherDamageRetainsItsFiles) {
+  ASSERT_NO_FATAL_FAILURE(DamageBlock(members_[2], 50));
+  ASSERT_TRUE(cluster_.StartNode(members_[2]).ok());
+  // Its repair waits until the others have their damage too.
+  cluster_.world().network().IsolateMachine(cluster_.machine(members_[2]));
+  ASSERT_NO_FATAL_FAILURE(OutrunThirdMember());
+  ASSERT_GT(ReadCounter(*cluster_.node(members_[2]), "replica_corruptions_total"), 0);
+  for (const std::size_t node : {members_[0], members_[1]}) DamageBlock(node, 25);
+  cluster_.world().RunFor(3min);
+  cluster_.world().network().HealAllLinks();
+  cluster_.world().RunFor(30s);
+  const auto copies = cluster_.node(members_[2])->context().groups.ListRetainedCopies();
+  EXPECT_EQ(std::ranges::count(copies, CopyReason::kDamage, &RetainedCopy::reason), 1);
+}
+
 TEST_F(DoubleDamageTest, ThirdMemberThatNeedsASnapshotRepairsDamageBeyondTheParity) {
   ASSERT_NO_FATAL_FAILURE(OutrunThirdMember());
   ASSERT_NO_FATAL_FAILURE(DamageRunningMembers());

@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
+#include "protocol/frame.h"
 #include "rpstore/key_codec.h"
 #include "simulation/forced_recovery_fixture.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -88,17 +88,34 @@ TEST_F(StaleSurvivorRetentionTest, ReplacedPeriodThatOnlyTheLogHasExpiresNoRecov
   AddNodesAndExpectRecord();
 }
 
+TEST_F(StaleSurvivorRetentionTest, SuspensionReachesTheSurvivorWithoutGossip) {
+  SetRetention("3m");
+  LoseNodesWithLaterPeriod();
+  ASSERT_TRUE(cluster_.StartNode(0).ok());
+  cluster_.AddNode();
+  cluster_.world().RunFor(15s);
+  const ClusterSettings& seed_settings = cluster_.node(3)->context().membership.settings();
+  cluster_.world().network().SetFrameFilter([&](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = !seed_settings.retention && frame &&
+                              frame->header.type == MessageType::kGossip};
+  });
+  const json addresses = {cluster_.machine(1).address(), cluster_.machine(2).address()};
+  ASSERT_TRUE(cluster_.AddClient({.seeds = {cluster_.machine(3).address()}, .timeout = 30s})
+                  .Administer("node-remove", {{"nodes", addresses},
+                                              {"dead", true},
+                                              {"accept_data_loss", true},
+                                              {"powered_off", true}}));
+  EXPECT_EQ(cluster_.node(0)->context().membership.settings().suspended_retention, "3m");
+}
+
 TEST_F(StaleSurvivorRetentionTest, FirstWriteAfterTheSuspensionIsNotRefusedAsExpired) {
   SetRetention("3m");
   LoseNodesWithLaterPeriod();
   ASSERT_EQ(RecoverSurvivor().value("suspended_retention", ""), "3m");
   cluster_.AddNode();
   cluster_.AddNode();
-  const Status status = client_.Put(MakeKey(client_, "R1", 1h), "value");
-  ASSERT_TRUE(status.ok() || status.IsKeyExpired()) << status.ToString();
-  cluster_.world().RunFor(5s);
-  EXPECT_TRUE(client_.Put(MakeKey(client_, "R1", 1h), "value").ok());
-  EXPECT_INTERMITTENT_KNOWN_BUG("recovered-group-keeps-old-cutoff", status.ok());
+  EXPECT_EQ(client_.Put(MakeKey(client_, "R1", 1h), "value").ToString(), "ok");
 }
 
 class LostRangeRetentionTest : public ForcedRecoveryTest {

@@ -89,7 +89,8 @@ inline void RestoreRecords(SimClient& client, const RecordMap& records) {
 inline void MergeRecords(SimClient& client, const VerifiedBackup& salvaged,
                          const VerifiedBackup& base) {
   const auto apply_change = [&client](const SalvagedChange& change) {
-    if (!change.has_base || change.may_have_expired) return Status::Ok();
+    if (!change.has_base || change.may_have_expired || change.has_diverged_base)
+      return Status::Ok();
     const Result<std::string> live = client.Get(change.key);
     if (!live && live.error().code() != StatusCode::kNotFound) return live.error();
     if ((live ? std::optional(*live) : std::nullopt) != change.base_value) return Status::Ok();

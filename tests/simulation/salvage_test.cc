@@ -7,6 +7,7 @@
 #include "simulation/harness/segment_damage.h"
 #include "simulation/salvage_helpers.h"
 #include "simulation/survivor_fixture.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -290,6 +291,44 @@ TEST_P(NamedNodeTest, SilentNodeThatIsDeclaredDeadLosesNoWrite) {
   EXPECT_EQ(client_.Get(kKey), "new");
 }
 
+TEST(DivergedBaseTest, MergeUndoesNoWriteThatOnlyTheBaseHasLogged) {
+  SimCluster cluster({.settings = {}});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  const std::vector<std::size_t> nodes = cluster.FindReplicaNodes("key");
+  for (const std::size_t node : {nodes[1], nodes[2]}) cluster.machine(node).Crash();
+  ASSERT_FALSE(client.Put("key", "new").ok());
+  cluster.machine(nodes[0]).Crash();
+  const SalvagedDisk base(cluster.machine(nodes[0]).disk());
+  ASSERT_EQ(base.ReadRecords("-live").at("key"), "new");
+  for (const std::size_t node : {nodes[1], nodes[2]}) ASSERT_TRUE(cluster.StartNode(node).ok());
+  ASSERT_TRUE(client.Put("missed", "value").ok());
+  cluster.world().RunFor(1s);
+  const SalvagedDisk copy(cluster.machine(nodes[1]).disk());
+
+  // As in a cluster that has recovered from `base`.
+  ASSERT_TRUE(client.Put("key", "new").ok());
+  ASSERT_TRUE(client.Erase("missed").ok());
+  MergeRecords(client, copy.GetBackup("-live"), base.GetBackup("-live"));
+  EXPECT_EQ(client.Get("key"), "new");
+  EXPECT_EQ(client.Get("missed"), "value");
+}
+
+TEST(ErasedTwiceTest, MergeRevivesNoKeyThatTheClusterHasWrittenAndErased) {
+  SimCluster cluster({.settings = {}});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  const SalvagedDisk base(cluster.machine(0).disk());
+  ASSERT_TRUE(client.Put("missed", "value").ok());
+  cluster.world().RunFor(1s);
+  const SalvagedDisk copy(cluster.machine(0).disk());
+  ASSERT_TRUE(client.Erase("missed").ok());  // As after a client has repeated the write.
+  MergeRecords(client, copy.GetBackup("-live"), base.GetBackup("-live"));
+  const Result<std::string> value = client.Get("missed");
+  ASSERT_TRUE(value == "value" || value.error().code() == StatusCode::kNotFound);
+  EXPECT_KNOWN_BUG("salvage-merge-revives-erased-keys", !value);
+}
+
 class CutoffCopyTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -354,6 +393,34 @@ TEST(ExpiredCopyTest, MergeErasesNoKeyThatAFormerPeriodMayHaveExpired) {
   ASSERT_TRUE(client.Put(key, "value").ok());  // As in a cluster that has recovered from `base`.
   MergeRecords(client, copy.GetBackup("-live"), base.GetBackup("-live"));
   EXPECT_EQ(client.Get(key), "value");
+}
+
+TEST_F(CutoffCopyTest, IsWrittenAfterAFailureAndARestart) {
+  SimulatedDisk& disk = cluster_.machine(0).disk();
+  disk.InjectErrors({"/retained/"});
+  ASSERT_TRUE(client_.Administer("config-set", {{"retention", "1s"}, {"accept_data_loss", true}}));
+  world_.RunFor(3min);
+  ASSERT_THAT(ListCopies(cluster_, 0), IsEmpty());
+  cluster_.machine(0).Crash();
+  disk.ClearErrors();
+  ASSERT_TRUE(cluster_.StartNode(0).ok());
+  world_.RunFor(10s);
+  EXPECT_EQ(SalvagedDisk(disk).ReadAllRecords(), records_);
+}
+
+TEST_F(CutoffCopyTest, DeletionByReasonReachesEveryCopy) {
+  FileSystem& file_system = cluster_.machine(0).runtime().file_system();
+  for (int number = 0; number < 200; ++number) {
+    ASSERT_TRUE(
+        file_system.CreateDirectories(fmt::format("/data/retained/{:016x}-unknown-{}", 1, number))
+            .ok());
+  }
+  cluster_.machine(0).Crash();
+  ASSERT_TRUE(cluster_.StartNode(0).ok());
+  world_.RunFor(5s);
+  ASSERT_THAT(ListCopies(cluster_, 0), SizeIs(200));
+  ASSERT_TRUE(client_.Administer("copies-delete", {{"reason", "unknown"}}));
+  EXPECT_THAT(ListCopies(cluster_, 0), IsEmpty());
 }
 
 TEST_F(CutoffCopyTest, IsNotRetainedForAPeriodThatExpiresNothing) {

@@ -39,10 +39,25 @@ Status DeleteCopies(Client& client, const DeleteFlags& flags) {
   if (flags.names.empty() == flags.reason.empty()) {
     return {StatusCode::kInvalidArgument, "give either the names of copies, or --reason"};
   }
-  json result;
-  RP_RETURN_IF_ERROR(CallAdmin(client, "copies-delete",
-                               {{"names", flags.names}, {"reason", flags.reason}}, result));
-  return WriteChangeSummary(fmt::format("Deleted {} copies\n", result["deleted"].size()));
+  // A node reports a limited number of copies, so each round may uncover more.
+  std::size_t deleted_count = 0;
+  std::uint64_t unlisted_count = UINT64_MAX;
+  for (bool has_progress = true; has_progress && unlisted_count > 0;) {
+    json result;
+    RP_RETURN_IF_ERROR(CallAdmin(client, "copies-delete",
+                                 {{"names", flags.names}, {"reason", flags.reason}}, result));
+    deleted_count += result["deleted"].size();
+    const std::uint64_t count =
+        flags.names.empty() ? result.value("unlisted_count", std::uint64_t{0}) : 0;
+    has_progress = !result["deleted"].empty() && count < unlisted_count;
+    unlisted_count = count;
+  }
+  RP_RETURN_IF_ERROR(WriteChangeSummary(fmt::format("Deleted {} copies\n", deleted_count)));
+  if (unlisted_count == 0) return Status::Ok();
+  return MakeStatus(StatusCode::kUnavailable,
+                    "{} copies were not examined, because their nodes have too many of other "
+                    "reasons; delete some of those, and repeat the command",
+                    unlisted_count);
 }
 
 const CommandRegistration kRegistration([](Command& root) {
