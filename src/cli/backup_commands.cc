@@ -9,6 +9,7 @@
 #include "cli/console.h"
 #include "cli/expired_records.h"
 #include "cli/range_flags.h"
+#include "salvage/salvage.h"
 #include "transfer/backup.h"
 #include "transfer/bulk_writer.h"
 #include "transfer/change_format.h"
@@ -150,9 +151,17 @@ Result<VerifiedBackup> OpenBackup(const std::string& directory, const KeyRange& 
   }
   Result<VerifiedBackup> backup = backups.size() == 1 ? backups.front() : CombineBackups(backups);
   if (!backup) return backup;
-  for (const KeyRegion& region : ListUnreadableRegions(*backup, range)) {
+  const std::vector<KeyRegion> regions = ListUnreadableRegions(*backup, range);
+  for (const KeyRegion& region : regions) {
+    PrintDiagnostic(fmt::format(
+        "{} lacks the unreadable keys {}{}", backup->directory, region.ToString(),
+        backup->fallbacks.empty() ? "" : ", and so does each fallback that is not outdated"));
+  }
+  for (const std::string_view name : {kOlderDirectoryName, kUnverifiedDirectoryName}) {
+    const std::string path = fmt::format("{}/{}", backup->directory, name);
+    if (regions.empty() || !VerifyBackup(path)) continue;
     PrintDiagnostic(
-        fmt::format("{} lacks the unreadable keys {}", backup->directory, region.ToString()));
+        fmt::format("{} has doubtful records of such keys; restore it afterwards", path));
   }
   return backup;
 }

@@ -123,7 +123,7 @@ class GroupDirectory {
   std::deque<Job> jobs_;  // The first is running.
   TimePoint job_start_time_;
   const std::shared_ptr<UnremovedFiles> unremoved_states_ =
-      std::make_shared<UnremovedFiles>(runtime_.file_system());
+      std::make_shared<UnremovedFiles>(runtime_.file_system(), "an unused state directory");
   Status removal_status_;
   Status tombstone_status_;
   std::unique_ptr<Timer> removal_timer_;

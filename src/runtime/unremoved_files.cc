@@ -12,7 +12,7 @@ Status UnremovedFiles::Remove(const std::string& path) {
   if (status.ok()) {
     paths_.erase(path);
   } else if (paths_.insert(path).second) {
-    spdlog::warn("a deletion failed and will be retried: {}", status.ToString());
+    spdlog::warn("cannot delete {}, and will retry: {}", description_, status.ToString());
   }
   return status;
 }

@@ -12,7 +12,9 @@ namespace rpstore {
 // erased values, and nothing else refers to them. Thread-safe.
 class UnremovedFiles {
  public:
-  explicit UnremovedFiles(FileSystem& file_system) : file_system_(file_system) {}
+  // The log calls a path `description`, such as "an unused segment file".
+  UnremovedFiles(FileSystem& file_system, const char* description)
+      : file_system_(file_system), description_(description) {}
 
   // `path` must never be created again. Both block, and return the first error.
   Status Remove(const std::string& path);
@@ -22,6 +24,7 @@ class UnremovedFiles {
 
  private:
   FileSystem& file_system_;
+  const char* const description_;
   mutable std::mutex mutex_;
   std::set<std::string> paths_;
 };

@@ -43,6 +43,7 @@ class OfflineReplica final : private bucket::WriteObserver {
     keys_without_times_ = std::move(store->keys_without_times);
     erased_keys_ = std::move(store->erased_keys);
     shadowed_keys_ = std::move(store->shadowed_keys);
+    damaged_blocks_ = std::move(store->damaged_blocks);
     checkpoint_retention_version_ = state_.retention.setting_version;
     auto opened = AwaitResult<Result<OpenedStore>>([&](auto done) {
       storage_->OpenStore(
@@ -75,6 +76,7 @@ class OfflineReplica final : private bucket::WriteObserver {
                          bucket::ListCompleteRegions(state_)};
     raft::TermHistory history = stored.raft_state.base.term_history;
     for (const raft::Entry& entry : stored.raft_state.entries) history.Append(entry.position);
+    origin.checkpoint_index = stored.raft_state.base.position.index;
     origin.term_starts = history.starts();
     origin.uncommitted_writes = std::move(uncommitted_writes_);
     if (max_cutoff_ != Timestamp::min()) origin.cutoff = max_cutoff_;
@@ -124,8 +126,9 @@ class OfflineReplica final : private bucket::WriteObserver {
     EraseKeys(shadowed_keys_, region);
     if (!mutation.IsStoring()) return erased_keys_.Add(region.range, region.slots);
     if (mutation.kind != wire::Mutation::INSERT || mutation.is_key_absent) return;
-    const KeyRegion key = KeyRegion::ForKey(mutation.key);
-    if (unreadable_keys_.ListGapRegions(key).empty() && !erased_keys_.ListGapRegions(key).empty()) {
+    // The leader also omits that flag if it cannot rule out a concurrent write of the key.
+    if (MayBeInDamagedBlock(damaged_blocks_, mutation.key) &&
+        erased_keys_.ListCoveredRegions(KeyRegion::ForKey(mutation.key)).empty()) {
       unverified_keys_.emplace(mutation.key);
     }
   }
@@ -205,6 +208,7 @@ class OfflineReplica final : private bucket::WriteObserver {
   // The inserts of unreadable keys, which the cluster has refused if it had the key.
   KeySet unverified_keys_;
   KeySet shadowed_keys_;
+  std::vector<DamagedBlock> damaged_blocks_;
   std::optional<LogPosition> uncommitted_position_;  // Of the entry that is being applied.
   std::vector<LoggedWrite> uncommitted_writes_;
   Timestamp max_cutoff_;

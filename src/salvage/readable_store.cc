@@ -113,16 +113,11 @@ class PartitionInspector {
     for (const KeyRegion& region : store_.unreadable_keys.ListCoveredRegions({partition_.range})) {
       RP_RETURN_IF_ERROR(ClassifyKeys(region.range));
     }
+    std::ranges::move(damaged_blocks_, std::back_inserter(store_.damaged_blocks));
     return Status::Ok();
   }
 
  private:
-  struct DamagedBlock {
-    storage::RunSequence sequence = 0;
-    SlotMask slots;
-    VisitedBlock block;
-  };
-
   Status RemoveDamagedBlocks() {
     auto readable_runs = std::make_shared<storage::RunList>(*partition_.runs);
     for (const storage::Run& run : partition_.runs->runs()) {
@@ -131,7 +126,8 @@ class PartitionInspector {
           if (block.bytes.empty()) {
             readable_runs->EraseRange(block.range, {run.sequence, run.sequence});
             store_.unreadable_keys.Add(block.range, table.filter.slots);
-            damaged_blocks_.push_back({run.sequence, table.filter.slots, block});
+            damaged_blocks_.push_back(
+                {run.sequence, {block.range, table.filter.slots}, block.table});
           } else if (!block.has_intact_times) {
             store_.keys_without_times.Add(block.range, table.filter.slots);
           }
@@ -141,17 +137,6 @@ class PartitionInspector {
     }
     partition_.runs = std::move(readable_runs);
     return Status::Ok();
-  }
-
-  // The table's Bloom filter proves that a damaged block lacks most keys of its range.
-  bool MayBeShadowed(std::string_view key, storage::RunSequence sequence) const {
-    return std::ranges::any_of(damaged_blocks_, [&](const DamagedBlock& damaged) {
-      const VisitedBlock& block = damaged.block;
-      return damaged.sequence > sequence && block.range.Contains(key) &&
-             damaged.slots.Contains(key) &&
-             (block.table == nullptr ||
-              storage::MatchesFilter(block.table->GetFilter(), storage::HashFilterKey(key)));
-    });
   }
 
   // Judges the newest readable entry of each key. The runs come newest first.
@@ -177,7 +162,7 @@ class PartitionInspector {
   }
 
   void ClassifyEntry(const Entry& entry, storage::RunSequence sequence) {
-    const bool may_be_shadowed = MayBeShadowed(entry.key, sequence);
+    const bool may_be_shadowed = MayBeInDamagedBlock(damaged_blocks_, entry.key, sequence + 1);
     if (entry.tombstone && !may_be_shadowed) store_.erased_keys.Add(KeyRange::ForKey(entry.key));
     if (!entry.tombstone && may_be_shadowed) store_.shadowed_keys.emplace(entry.key);
   }
@@ -188,6 +173,15 @@ class PartitionInspector {
 };
 
 }  // namespace
+
+bool MayBeInDamagedBlock(std::span<const DamagedBlock> blocks, std::string_view key,
+                         storage::RunSequence min_sequence) {
+  return std::ranges::any_of(blocks, [&](const DamagedBlock& block) {
+    return block.sequence >= min_sequence && block.region.Contains(key) &&
+           (block.table == nullptr ||
+            storage::MatchesFilter(block.table->GetFilter(), storage::HashFilterKey(key)));
+  });
+}
 
 Result<ReadableStore> PrepareReadableStore(const std::string& manifest,
                                            const std::string& state_path,

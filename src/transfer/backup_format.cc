@@ -65,6 +65,7 @@ void EncodeOrigin(const SalvageOrigin& origin, wire::SalvageOrigin& message) {
   for (const auto& [position, region] : origin.uncommitted_writes) {
     ToWire(region, *EncodeEntry(position, *message.add_uncommitted_writes()).mutable_region());
   }
+  message.set_checkpoint_index(ToInteger(origin.checkpoint_index));
   message.set_retention_version(origin.retention_version);
   message.set_checkpoint_retention_version(origin.checkpoint_retention_version);
   if (origin.cutoff) message.set_cutoff_us(origin.cutoff->time_since_epoch().count());
@@ -86,6 +87,8 @@ SalvageOrigin DecodeOrigin(const wire::SalvageOrigin& message) {
   for (const wire::SalvagedEntry& write : message.uncommitted_writes()) {
     origin.uncommitted_writes.push_back({DecodeEntryPosition(write), ParseRegion(write.region())});
   }
+  origin.checkpoint_index =
+      LogIndex{message.has_checkpoint_index() ? message.checkpoint_index() : message.last_index()};
   origin.retention_version = message.retention_version();
   origin.checkpoint_retention_version = message.has_checkpoint_retention_version()
                                             ? message.checkpoint_retention_version()

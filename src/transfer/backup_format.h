@@ -36,6 +36,7 @@ struct SalvageOrigin {
   std::uint64_t retention_version = 0;  // Of the setting `retention` at `position`.
   // `cutoff` does not reflect the settings before this version. 0.7.0 did not record it.
   std::uint64_t checkpoint_retention_version = 0;
+  LogIndex checkpoint_index{};           // A damaged block has no later write.
   std::vector<LogPosition> term_starts;  // See raft::TermHistory.
   // The writes of the entries that the copy did not know to be committed. A later term of the group
   // may have replaced those.

@@ -54,7 +54,11 @@ Result<VerifiedBackup> CombineBackups(std::vector<VerifiedBackup> backups) {
 
 std::vector<KeyRegion> ListUnreadableRegions(const VerifiedBackup& backup, const KeyRange& range) {
   CoverageSet keys = GetUnknownKeys(backup);
-  for (const VerifiedBackup& fallback : backup.fallbacks) RemoveKnownKeys(fallback, keys);
+  for (const VerifiedBackup& fallback : backup.fallbacks) {
+    const bool is_current = fallback.summary.salvage_origin->position.index >=
+                            backup.summary.salvage_origin->checkpoint_index;
+    if (is_current) RemoveKnownKeys(fallback, keys);
+  }
   if (keys.empty()) return {};
   // Single erased keys would cut the result into very many pieces.
   CoverageSet regions;

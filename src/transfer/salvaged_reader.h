@@ -21,7 +21,8 @@ struct VerifiedBackup {
 // unless all were salvaged from one group.
 Result<VerifiedBackup> CombineBackups(std::vector<VerifiedBackup> backups);
 
-// Returns the regions in `range` that neither `backup` nor a fallback could read.
+// Returns the regions in `range` that neither `backup` nor a fallback could read. A fallback counts
+// only if it is new enough to have the writes of the damaged blocks.
 std::vector<KeyRegion> ListUnreadableRegions(const VerifiedBackup& backup, const KeyRange& range);
 
 // Returns the state of each key of `range` in the newest copy that knows it, in key order. So an

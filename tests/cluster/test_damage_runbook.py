@@ -1,6 +1,7 @@
 """Runs the commands that "Damage that no replica can repair" in docs/guide/damage.md prints."""
 
 import json
+import random
 import re
 import shlex
 from datetime import datetime, timezone
@@ -114,6 +115,34 @@ def test_damaged_block_of_late_records_erases_no_older_record(start_cluster, tmp
         for options in copies[0][2]:
             cluster.run_command("restore", older_directory, *shlex.split(options))
     assert scan_records(cluster) == [record for record in records if record not in late_records]
+
+
+def test_runbook_restores_the_inserts_that_the_log_has(start_cluster, tmp_path):
+    cluster = start_cluster(init_options=["--placement", "scatter"])
+    cluster.wait_until_groups_are_founded()
+    records = make_records("R1/", 100_000, value_bytes=8)
+    import_records(cluster, records[::5])
+    run_until_success(cluster, "compact", "--all")
+    cluster.run_command("backup", tmp_path / "backup")
+    group = find_group(cluster, "R1/")
+    # Large batches fill the leader's filter of unapplied keys, so it flags not all as absent.
+    late_records = [record for index, record in enumerate(records) if index % 5]
+    random.Random(1).shuffle(late_records)
+    import_records(cluster, late_records)
+    for node in cluster.nodes:
+        node.kill()
+        damage_segments(node, group)
+    [(_, newest, option_lines), *_] = salvage_members(cluster, cluster.nodes, group, tmp_path)
+    assert option_lines
+
+    new_cluster = start_cluster()
+    new_cluster.run_command("restore", newest)
+    [names] = re.findall(r"in this order: (.*)\. Skip", PAGE_PATH.read_text())
+    for name in re.findall(r"NEWEST/(\w+)", names):
+        if (newest / name).exists():
+            new_cluster.run_command("restore", newest / name)
+    new_cluster.run_command("restore", tmp_path / "backup")
+    assert scan_records(new_cluster) == records
 
 
 def test_chain_needs_a_point_from_before_the_erasure(cluster, tmp_path):

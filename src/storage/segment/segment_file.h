@@ -41,7 +41,7 @@ class OpenFileCache {
   using FileList = std::list<std::pair<const SegmentFile*, std::shared_ptr<File>>>;
 
   FileSystem& file_system_;
-  UnremovedFiles unremoved_files_{file_system_};
+  UnremovedFiles unremoved_files_{file_system_, "an unused segment file"};
   const std::size_t capacity_;
   std::mutex mutex_;
   FileList files_;  // Most recently used first.

@@ -169,6 +169,18 @@ TEST_F(SalvageMergeTest, ReadsEachKeyFromTheNewestCopyThatKnowsIt) {
   EXPECT_GT(fallback_count, 100);
 }
 
+TEST_F(SalvageMergeTest, FallbackFromBeforeTheDamagedBlocksLeavesTheirKeysUnreadable) {
+  const KeyRegion damaged{{"a", "b"}};
+  SalvageOrigin origin{GroupId{7}, {Term{2}, LogIndex{9}}, {{KeyRange::All()}}, {damaged}};
+  origin.checkpoint_index = LogIndex{5};
+  for (const std::uint64_t index : {4, 5}) {
+    const SalvageOrigin fallback{GroupId{7}, {Term{2}, LogIndex{index}}, origin.regions};
+    const VerifiedBackup combined =
+        CombineBackups({WriteBackup({}, origin), WriteBackup({}, fallback)}).value();
+    EXPECT_EQ(ListUnreadableRegions(combined, KeyRange::All()).size(), index == 4 ? 1 : 0);
+  }
+}
+
 TEST_F(SalvageMergeTest, RefusesACopyThatDoesNotDescendFromTheBase) {
   const Records records{{"key", "value"}};
   const VerifiedBackup base = WriteBackup({}, SalvageOrigin{GroupId{7}, {Term{2}, LogIndex{9}}});
