@@ -10,4 +10,4 @@
 
 **Cost.** A file with two stray quotes that form a valid cell needs an edit.
 
-**Tests.** `ImportLayoutTest.ClosedCellWithRowsIsAmbiguous` has the case that `StrayQuoteInvalidatesOnlyItsOwnLine` expected to be skipped. `EveryLineIsStoredOrReported` no longer draws a closing quote for an open cell.
+**Tests.** `ImportLayoutTest.ClosedCellWithRowsIsAmbiguous` has the case that `StrayQuoteInvalidatesOnlyItsOwnLine` expected to be skipped. `EveryLineIsStoredOrReported` no longer draws a closing quote for an open cell; `EveryLineBeforeAnAmbiguousCellIsStoredOrReported` does.

@@ -7,7 +7,7 @@
 **Cause.** Only an exact permutation of the first header counted as a header.
 
 **Fix.** A row is a header if it has the names of the key's columns, or at least two and half of all names, in any order and with any delimiter. It stops the import.
-If the key column's name is its only name, it is data when its key has a digit: `P1,parcel` is common in a column of kinds. `--single-header` makes every row data.
+A row whose key has a digit [needs more](header-heuristics-misjudge-rows.md). `--single-header` makes every row data.
 
 **Cost.** A row such as `a,key` below `key,value` needs the new option. Without a time column, every cell is now compared with the names.
 

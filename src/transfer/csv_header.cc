@@ -76,7 +76,11 @@ std::optional<std::uint64_t> FindRowAboveHeader(const std::vector<NumberedLine>&
                                                 const ColumnMapping& mapping) {
   const CsvRowMapper mapper(header.names, mapping, {});
   for (const NumberedLine& line : lines) {
-    if (mapper.ResemblesRow(SplitLine(line.text, header.dialect.delimiter))) return line.number;
+    CsvRow cells = SplitLine(line.text, header.dialect.delimiter);
+    // Its other cells are on later lines.
+    if (std::ranges::count(line.text, '"') % 2 == 1 && cells.size() > 1)
+      cells.resize(std::max(cells.size(), header.names.size()));
+    if (mapper.ResemblesRow(cells)) return line.number;
   }
   for (const char delimiter : kCsvDelimiters) {
     const auto is_table_row = [&](const NumberedLine& line) {

@@ -1,5 +1,6 @@
 #include "transfer/csv_row_mapper.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
@@ -172,7 +173,10 @@ bool CsvRowMapper::ResemblesRow(const CsvRow& cells) const {
     return !index || (*index < cells.size() && !TrimCell(cells[*index]).empty());
   };
   if (!is_filled(key_or_route_) || !is_filled(time_) || !is_filled(id_)) return false;
-  if (CountFilledCells(cells) < std::min<std::size_t>(names_.size(), 2)) return false;
+  const std::string_view key = TrimCell(cells[key_or_route_]);
+  const bool is_title = CountFilledCells(cells) < std::min<std::size_t>(names_.size(), 2) &&
+                        (!HasDigit(key) || key.find(' ') != std::string_view::npos);
+  if (is_title) return false;
   return HasAllCells(cells) && (!time_ || HasDigit(cells[*time_]));
 }
 
@@ -226,10 +230,13 @@ Status CsvRowMapper::CheckIsNoHeader(const CsvRow& row) const {
   for (std::size_t index = 0; index < names_.size(); ++index) name_count += has_name(index) ? 1 : 0;
   const bool has_key_names =
       has_name(key_or_route_) && has_name(date_) && has_name(time_) && has_name(id_);
-  // One name can be data, as in `P1,parcel` below `parcel,kind`. A key usually has a digit.
-  const bool is_header = name_count == 1 ? has_key_names && !(key_or_route_ < row.size() &&
-                                                              HasDigit(row[key_or_route_]))
-                                         : has_key_names || 2 * name_count >= names_.size();
+  // Names can be data, as in `P1,parcel` below `parcel,kind`, or `P1,damaged,lost` below
+  // `parcel,damaged,lost`. A key usually has a digit.
+  const bool has_key = key_or_route_ < row.size() && HasDigit(row[key_or_route_]) &&
+                       !absl::c_linear_search(normalized_names_, NormalizeName(row[key_or_route_]));
+  const bool has_many_names = name_count >= 2 && 2 * name_count >= names_.size();
+  const bool is_header =
+      has_key ? has_key_names && name_count >= 2 : has_key_names || has_many_names;
   if (!is_header) return Status::Ok();
   return MakeAmbiguityStatus(
       "the row is a header that differs from the first; import the rows from here on separately, "

@@ -34,8 +34,8 @@ class CsvRowMapper {
 
   // Returns HasValidTime, or without a time column whether `cells` fill exactly the columns.
   bool MayBeRow(const CsvRow& cells) const;
-  // Returns whether `cells` are more than a title: they fill the columns of the key and at least
-  // two in all, although their time may be invalid.
+  // Returns whether `cells` fill the columns of the key, although their time may be invalid. A sole
+  // cell is a title, unless it is one word with a digit.
   bool ResemblesRow(const CsvRow& cells) const;
   // Returns whether a cell of `row` would span several rows if its two quotes were stray.
   bool MayEncloseRows(const CsvRow& row, char delimiter) const;

@@ -35,6 +35,8 @@ TEST(ImportLayoutTest, RowAboveTheHeaderStopsTheImport) {
   }
   EXPECT_THAT(PreviewText("Title\n\nP0,Oslo,\n" + kParcelTable, kParcelOptions).error,
               StartsWith("line 3: this may be a row"));
+  for (const char* row : {"P0,,\n", "P0,\"Oslo\nNord\",lost\n"})
+    EXPECT_THAT(PreviewText(row + kParcelTable, kParcelOptions).error, StartsWith("line 1: this"));
   EXPECT_THAT(PreviewText("P0\nparcel\n", kParcelOptions).error, StartsWith("line 1: this may"));
 }
 
@@ -96,8 +98,9 @@ TEST(ImportLayoutTest, EmptySurplusCellsMustBeInEveryRow) {
 }
 
 TEST(ImportLayoutTest, ColumnNameCanBeData) {
-  EXPECT_THAT(PreviewText(kParcelTable + "P2,depot,lost\nP3,Oslo,parcel\n", kParcelOptions).records,
-              ElementsAre(Key("P1"), Key("P2"), Key("P3")));
+  EXPECT_THAT(
+      PreviewText(kParcelTable + "P2,depot,event\nP3,Oslo,parcel\n", kParcelOptions).records,
+      ElementsAre(Key("P1"), Key("P2"), Key("P3")));
   EXPECT_THAT(PreviewText("key,value\na,key\nkey,value\n",
                           {.format = ImportFormat::kCsv, .csv = {.has_single_header = true}})
                   .records,

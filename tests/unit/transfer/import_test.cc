@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -131,7 +132,8 @@ TEST(CsvImportTest, SkipInvalidReportsAndContinues) {
   EXPECT_THAT(reports, ElementsAre(HasSubstr("line 2"), HasSubstr("line 4")));
 }
 
-// Imports one row per note, and returns the ids that were stored and the reports.
+// Imports one row per note, and returns the ids that were stored and the reports. An error that
+// stops the import is the last report.
 auto ImportNotes(const std::vector<std::string>& notes) {
   std::string text = "route,scanned_at,parcel,note\n";
   for (std::size_t index = 0; index < notes.size(); ++index) {
@@ -142,7 +144,9 @@ auto ImportNotes(const std::vector<std::string>& notes) {
       .format = ImportFormat::kCsv, .mapping = kParcelMapping, .skip_invalid = true};
   options.report_line = [&](const Status& error) { reports.push_back(error.message()); };
   std::vector<int> ids;
-  for (const auto& [key, value] : PreviewText(text, options).records) {
+  const Preview preview = PreviewText(text, options);
+  if (preview.error.starts_with("line ")) reports.push_back(preview.error);
+  for (const auto& [key, value] : preview.records) {
     ids.push_back(std::stoi(std::string(DecodeKey(key).value().id)));
   }
   return std::pair(ids, reports);
@@ -178,6 +182,27 @@ TEST(CsvImportTest, EveryLineIsStoredOrReported) {
     }
     EXPECT_EQ(line_numbers.size(), notes.size());
     EXPECT_EQ(std::set(line_numbers.begin(), line_numbers.end()).size(), notes.size());
+  }
+}
+
+TEST(CsvImportTest, EveryLineBeforeAnAmbiguousCellIsStoredOrReported) {
+  const std::vector<std::string> choices = {"plain",  "\"a",  "a\"", "\"a\"",
+                                            "\"a\"b", "\"\"", "\"",  "\"a\",\"b"};
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 500; ++round) {
+    std::vector<std::string> notes(8);
+    for (std::string& note : notes) note = choices[random() % choices.size()];
+    auto [line_numbers, reports] = ImportNotes(notes);
+    for (const std::string& report : reports) {
+      line_numbers.push_back(std::stoi(report.substr(report.find(' '))));
+      ASSERT_NE(notes[line_numbers.back() - 2], "plain") << report;
+    }
+    const bool has_stopped =
+        !reports.empty() && reports.back().find("encloses") != std::string::npos;
+    std::vector<int> expected(has_stopped ? line_numbers.back() - 1 : notes.size());
+    std::iota(expected.begin(), expected.end(), 2);
+    ASSERT_THAT(line_numbers, testing::UnorderedElementsAreArray(expected))
+        << testing::PrintToString(notes);
   }
 }
 
