@@ -17,6 +17,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No node answers its scrapes, or the job has no targets. Start the nodes, or check the network of Prometheus.
+      # A node with an empty data directory knows no group that it could report.
+      - alert: RpstoreClusterEmpty
+        expr: max(rpstore_replicas) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node that answers has a replica. Mount the data volumes and restart the nodes. Run `rpstore init` only for a new cluster.
       - alert: RpstoreLeaseExpired
         expr: max by (instance) (rpstore_membership_lease_expired) > 0
         for: 30s
@@ -29,6 +36,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down. Its replicas are rebuilt on other nodes."
+      - alert: RpstoreNodeNotJoined
+        expr: min by (instance) (rpstore_joined) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but belongs to no cluster. Check its data volume and `join`."
       - alert: RpstoreDiskFillsSoon
         expr: >-
           predict_linear(rpstore_disk_available_bytes[1h], 6 * 3600) < rpstore_disk_reserve_bytes

@@ -42,6 +42,8 @@ prometheus::Counter& GetHandshakeCounter(Metrics& metrics, const std::string& ki
 
 NodeMonitor::Sampler::Sampler(const NodeContext& node)
     : context(node),
+      joined(
+          node.metrics.GetGauge("joined", "1 once this node belongs to an initialized cluster.")),
       nodes_down(node.metrics.GetGauge("nodes_down", "Active nodes that gossip reports as down.")),
       groups_without_quorum(
           node.metrics.GetGauge("groups_without_quorum",
@@ -118,7 +120,7 @@ void NodeMonitor::Sampler::TakeSample() {
   const LoadSignal load = context.runtime.GetLoad();
   queue_delay.Set(std::chrono::duration<double>(load.queue_delay).count());
   busy_fraction.Set(load.busy_fraction);
-  initialized = context.membership.cluster_id() != ClusterId{};
+  joined.Set(context.membership.cluster_id() != ClusterId{} ? 1 : 0);
   sample_time = context.runtime.Now();
 }
 
@@ -138,7 +140,7 @@ Status NodeMonitor::CheckHealth() const {
 
 Status NodeMonitor::CheckReadiness() const {
   for (const Sampler& sampler : samplers_) {
-    if (!sampler.initialized) return MakeNotJoinedError();
+    if (sampler.joined.Value() == 0) return MakeNotJoinedError();
     const double unverified_count = sampler.replicas_unverified.Value();
     const double without_quorum_count = sampler.replicas_without_quorum.Value();
     if (unverified_count + without_quorum_count > 0) {
@@ -152,7 +154,7 @@ Status NodeMonitor::CheckReadiness() const {
 
 Status NodeMonitor::CheckUpgrade(ClusterVersion required, std::string_view feature) const {
   const Sampler& sampler = samplers_.front();
-  const bool has_joined = sampler.initialized;  // The gate rises before this flag is set.
+  const bool has_joined = sampler.joined.Value() != 0;  // The gate rises before this gauge.
   const Status status =
       CheckUpgradeFinalized(sampler.context.membership.version_gate().version(), required, feature);
   return status.ok() || has_joined ? status : MakeNotJoinedError();

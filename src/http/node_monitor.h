@@ -35,6 +35,7 @@ class NodeMonitor final : public ServiceMonitor {
     void TakeSample();
 
     const NodeContext& context;
+    prometheus::Gauge& joined;
     prometheus::Gauge& nodes_down;
     prometheus::Gauge& groups_without_quorum;
     prometheus::Gauge& replicas;
@@ -53,7 +54,6 @@ class NodeMonitor final : public ServiceMonitor {
                                  "Requests, replies and one-way messages sent."};
     OwnershipMonitor ownership{context};
     std::atomic<TimePoint> sample_time;
-    std::atomic<bool> initialized = false;
     std::atomic<bool> has_revocations =
         !context.runtime.network().UsesTls() || context.membership.cluster_id() != ClusterId{};
     CallbackGuard guard;

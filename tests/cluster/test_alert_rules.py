@@ -1,15 +1,18 @@
 """The packaged alert rules fire for the faults that they describe."""
 
 import json
+import re
 import subprocess
 
 import pytest
 
-from test_http import ROOT
+from harness import wait_until
+from test_http import ROOT, send_request
+from test_local_cluster import is_listening
 
 
-def check_alert(directory, name, input_series, evaluation_time, is_firing):
-    selector = f'alertname="{name}", alertstate="firing", severity="critical"'
+def check_alert(directory, name, input_series, evaluation_time, is_firing, severity="critical"):
+    selector = f'alertname="{name}", alertstate="firing", severity="{severity}"'
     check = {"expr": f"count(ALERTS{{{selector}}})", "eval_time": evaluation_time,
              "exp_samples": [{"labels": "{}", "value": 1}] if is_firing else []}
     test_path = directory / "test.yml"
@@ -38,3 +41,27 @@ def test_critical_alert_fires_while_no_node_is_scraped(tmp_path, up_values, is_f
     series = [{"series": f'up{{job="rpstore", instance="node{index}"}}', "values": values}
               for index, values in enumerate(up_values)]
     check_alert(tmp_path, "RpstoreClusterDown", series, "3m", is_firing)
+
+
+def test_alerts_fire_while_nodes_run_without_their_volumes(start_cluster, tmp_path):
+    cluster = start_cluster(http=True)
+    node = cluster.nodes[0]
+
+    def check_alerts(is_firing):
+        metrics = send_request(node, "GET", "/metrics")[1]
+        series = [{"series": name, "values": f"{float(value):f}+0x10"}
+                  for name, value in re.findall(r"^(rpstore\S+) (\d+)$", metrics, re.MULTILINE)]
+        check_alert(tmp_path, "RpstoreClusterEmpty", series, "1m", is_firing)
+        check_alert(tmp_path, "RpstoreNodeNotJoined", series, "6m", is_firing, severity="warning")
+
+    wait_until(lambda: cluster.sum_metrics([node])["rpstore_replicas"] > 0, "a replica is counted")
+    wait_until(lambda: send_request(node, "GET", "/readyz")[0] == 200, "the node is ready")
+    check_alerts(is_firing=False)
+    for member in cluster.nodes:
+        member.kill()
+        member.wipe_disk()
+        member.delete_witness()
+    for member in cluster.nodes:
+        member.start()
+    wait_until(lambda: is_listening(int(node.http_address.split(":")[1])), "the node listens")
+    check_alerts(is_firing=True)
