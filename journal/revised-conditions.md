@@ -13,4 +13,5 @@ as evaluated, so during a rolling upgrade the answer would depend on the replica
 A node may already answer any query with its stored blocks, which the client then evaluates. So an old node, which sees no query in `ScanRequest.revised_query`, needs no negotiation, and other
 conditions are still filtered there. The cost is the transfer of unfiltered blocks from old nodes, for these conditions only.
 
-A new node applies the new rules to the queries of old clients too. Such a client still applies the old rules to the pieces that it evaluates itself, so its answers are right only once it is upgraded.
+A new node likewise sends stored blocks for such a condition of an old client, which then applies its old rules to all of them. The first version applied the new rules there, and
+[the old client's answer depended on the replicas](bugs/old-client-mixes-condition-rules.md).

@@ -138,6 +138,12 @@ def test_nodes_of_the_previous_release_give_the_same_answers(start_cluster):
         assert select_by_command(use_binary(cluster, get_binary_path()), selection) == expected
 
 
+def test_client_of_the_previous_release_applies_only_its_own_rules(records):
+    old_view = use_binary(records, get_previous_binary_path())
+    # Compatibility with 0.7.0: it takes "+7" for no number.
+    assert old_view.run_command("scan", "--route=R1", "--where=kg>0.25", "--count").stdout == "1\n"
+
+
 @pytest.mark.parametrize("since, expected_keys", [(None, list(VALUES)[:4]),
                                                   (SINCE, list(VALUES)[2:3])])
 def test_changes_have_the_same_keys_and_cursors(records, rpstore, run_cpp_client, tmp_path, since,

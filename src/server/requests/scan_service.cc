@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <functional>
+
 #include "base/error.h"
 #include "protocol/query_coding.h"
 #include "routing/wire_conversion.h"
@@ -180,6 +182,12 @@ void ScanService::HandleScan(const Incoming& incoming) {
   Result<std::shared_ptr<const query::RecordQuery>> query =
       DecodeQuery(request.revised_query().empty() ? request.query() : request.revised_query());
   if (!query) return context_.transport.ReplyError(token, query.error());
+  // Compatibility with 0.7.0: its client must evaluate every piece by the same rules, its own.
+  if (*query != nullptr && request.revised_query().empty() &&
+      absl::c_any_of((*query)->predicates(),
+                     std::mem_fn(&query::Predicate::IsMisreadByPreviousRelease))) {
+    *query = nullptr;
+  }
   ExecutionTokens execution_tokens = AcquireExecutionTokens(groups);
   if (execution_tokens.empty()) {
     wire::ScanReply reply;
