@@ -41,16 +41,19 @@ void ClientHandle::CloseInBackground(std::function<void()> done) {
   }
 }
 
-void ClientHandle::WaitInterruptibly(const std::shared_future<void>& end) {
-  while (!RunWithoutGil([&end] { return HasEnded(end, kSignalCheckInterval); })) {
+void ClientHandle::WaitInterruptibly(const CallEnd& end, bool is_write) {
+  while (!RunWithoutGil([&end] { return HasEnded(*end, kSignalCheckInterval); })) {
+    if (is_write) interrupted_writes_.push_back(end);
     if (CallInterpreter(PyErr_CheckSignals) != 0) throw pybind11::error_already_set();
+    if (is_write) std::erase(interrupted_writes_, end);
   }
 }
 
 void ClientHandle::AwaitInterruptedWrites() {
   // Other threads may change the list during a wait.
-  for (const auto& end : std::vector(interrupted_writes_)) WaitInterruptibly(end);
-  std::erase_if(interrupted_writes_, [](const auto& end) { return HasEnded(end, {}); });
+  for (const CallEnd& end : std::vector(interrupted_writes_))
+    WaitInterruptibly(end, /*is_write=*/false);
+  std::erase_if(interrupted_writes_, [](const CallEnd& end) { return HasEnded(*end, {}); });
 }
 
 }  // namespace rpstore

@@ -49,31 +49,33 @@ class ClientHandle {
     if (is_write) AwaitInterruptedWrites();
     Client& client = *GetClient();
     const auto call = std::make_shared<Call>();
-    const std::shared_future<void> end = call->end.get_future();
+    const CallEnd end = std::make_shared<std::shared_future<void>>(call->end.get_future());
     std::stop_source stop_source;
     start(client, stop_source.get_token(), TrackCall([call](Outcome outcome) {
             call->outcome = std::move(outcome);
             call->end.set_value();
           }));
     try {
-      WaitInterruptibly(end);
+      WaitInterruptibly(end, is_write);
     } catch (...) {
       stop_source.request_stop();
-      if (is_write) interrupted_writes_.push_back(end);
       throw;
     }
     return std::move(*call->outcome);
   }
 
  private:
-  static void WaitInterruptibly(const std::shared_future<void>& end);
+  using CallEnd = std::shared_ptr<const std::shared_future<void>>;
+
+  // With `is_write`, the call counts as interrupted while a handler runs, and once one has raised.
+  void WaitInterruptibly(const CallEnd& end, bool is_write);
   // A write cannot be stopped, and must not be ordered after the caller's next one.
   void AwaitInterruptedWrites();
 
   std::shared_ptr<Client> client_;
   const std::shared_ptr<std::atomic<std::size_t>> pending_count_ =
       std::make_shared<std::atomic<std::size_t>>(0);
-  std::vector<std::shared_future<void>> interrupted_writes_;
+  std::vector<CallEnd> interrupted_writes_;
 };
 
 }  // namespace rpstore

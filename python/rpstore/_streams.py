@@ -43,7 +43,7 @@ class RecordStream(_StreamPosition, Iterator[Record]):
     def __init__(self, build_options: Callable[[], ScanOptions], read_page: PageReader) -> None:
         super().__init__(build_options)
         self._read_page = read_page
-        self._page_lock = threading.Lock()
+        self._page_lock = threading.RLock()  # A signal handler may use the stream during a wait.
 
     def __next__(self) -> Record:
         while True:
@@ -61,15 +61,17 @@ class RecordStream(_StreamPosition, Iterator[Record]):
     def _load_page(self) -> None:
         if self._error:
             raise self._error.with_traceback(None)
-        if self._options is None:
+        if (options := self._options) is None:
             raise StopIteration
         try:
-            records, options = self._read_page(self._options)
+            records, next_options = self._read_page(options)
         except Error as error:
             self._error = error
             raise
-        # No signal handler runs between the two stores.
-        self._records, self._options = iter(records), options
+        page = iter(records)
+        # A signal handler may have closed or advanced the stream. None runs from here on.
+        if self._options is options:
+            self._records, self._options = page, next_options
 
 
 class AsyncRecordStream(_StreamPosition, AsyncIterator[Record]):

@@ -108,9 +108,10 @@ class AsyncClient(BaseClient):
         return self
 
     async def __aexit__(self, exception_class: type[BaseException] | None, *_: object) -> None:
-        if exception_class is None or issubclass(exception_class, Exception):
-            await self.close()
-        self._handle = None  # A cancellation or Ctrl-C does not wait for cancelled writes.
+        if exception_class and issubclass(
+                exception_class, (asyncio.CancelledError, KeyboardInterrupt)):
+            self._handle = None  # These do not wait for cancelled writes.
+        await self.close()
 
     async def close(self) -> None:
         """Waits for the calls in progress, including cancelled ones, and closes the connections."""

@@ -37,12 +37,13 @@ class AlarmError(Exception):
     pass
 
 
-@contextmanager
-def expect_alarm():
-    def raise_alarm(*_):
-        raise AlarmError
+def raise_alarm(*_):
+    raise AlarmError
 
-    previous_handler = signal.signal(signal.SIGVTALRM, raise_alarm)
+
+@contextmanager
+def expect_alarm(handler=raise_alarm):
+    previous_handler = signal.signal(signal.SIGVTALRM, handler)
     timer = threading.Timer(0.2, signal.pthread_kill, (threading.get_ident(), signal.SIGVTALRM))
     try:
         with pytest.raises(AlarmError):
@@ -78,7 +79,7 @@ def test_interrupted_stream_continues(rpstore, records):
 
 def test_stream_loses_no_record_wherever_a_signal_handler_raises(rpstore, records):
     """A handler runs after a call of a built-in function, which is when the profiler does."""
-    def raise_alarm(frame, event, _):
+    def interrupt_call(frame, event, _):
         if event == "c_return" and frame.f_code.co_filename.endswith("_streams.py"):
             if next(call_numbers) == interrupted_number:
                 raise AlarmError
@@ -88,7 +89,7 @@ def test_stream_loses_no_record_wherever_a_signal_handler_raises(rpstore, record
         for interrupted_number in range(10):
             call_numbers = itertools.count()
             stream, actual = client.scan_stream(prefix="R1/", limit=2), []
-            sys.setprofile(raise_alarm)
+            sys.setprofile(interrupt_call)
             try:
                 with suppress(AlarmError):
                     actual.extend(stream)
@@ -137,6 +138,46 @@ def test_interrupted_write_precedes_the_next_one(rpstore, records):
         assert client.get("ordered") == b"first"
 
 
+def test_write_of_a_signal_handler_waits_for_the_interrupted_one(rpstore, records):
+    def write_in_handler(*_):
+        with expect_alarm():
+            client.put("handler", "never sent")
+        operation_counts.append(client.get_stats()["operations"])
+        raise AlarmError
+
+    operation_counts = []
+    with rpstore.Client(records.seeds, timeout=600) as client:
+        with pause_nodes(records), expect_alarm(write_in_handler):
+            client.put("handler", "first")
+    assert operation_counts == [1]
+
+
+def test_signal_handler_may_close_a_stream(rpstore, records):
+    def close_stream(*_):
+        stream.close()
+        raise AlarmError
+
+    with rpstore.Client(records.seeds, timeout=600) as client:
+        stream = client.scan_stream()
+        with pause_nodes(records), expect_alarm(close_stream):
+            next(stream)
+        assert list(stream) == []
+
+
+def test_exit_from_an_asyncio_client_waits_for_its_writes(install_root, records):
+    result = run_python(install_root, """
+        import asyncio, sys, rpstore
+        async def start_batch():
+            async with rpstore.AsyncClient(sys.argv[1], timeout=600) as client:
+                batch = [rpstore.Mutation.put(f"exit/{index}", "") for index in range(5000)]
+                task = asyncio.create_task(client.write(batch))
+                await asyncio.sleep(0)
+                sys.exit(0)
+        asyncio.run(start_batch())""", records.seeds)
+    assert result.returncode == 0, result.stderr
+    assert records.run_command("scan", "--prefix", "exit/", "--count").stdout == "5000\n"
+
+
 def test_cancelled_asyncio_reads_do_not_delay_close(rpstore, records):
     async def cancel_reads():
         client = rpstore.AsyncClient(records.seeds, timeout=600)
@@ -152,9 +193,10 @@ def test_cancelled_asyncio_reads_do_not_delay_close(rpstore, records):
         asyncio.run(cancel_reads())
 
 
-@pytest.mark.parametrize("call", ["query('R1')", "put('key', '')"])
+@pytest.mark.parametrize("call", ["get('key')", "query('R1')", "put('key', '')"])
 @pytest.mark.parametrize("function", ["run_blocking()", "asyncio.run(run_async())"])
 def test_sigint_ends_a_program_whose_call_waits(install_root, records, function, call):
+    """The program has 60 s to exit, and its call would wait for 600 s."""
     with pause_nodes(records):
         result = run_python(install_root, f"""
             import asyncio, os, signal, sys, threading, rpstore
