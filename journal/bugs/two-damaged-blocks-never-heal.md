@@ -14,11 +14,16 @@ would also accept older states from members, whose history is not checked as a f
 
 **Fix:** Each damaged replica rebuilds its file from that file's [parity](../segment-parity.md).
 
-**Open:** Damage beyond the parity on both. That needs a repair of single key ranges between two damaged replicas at the same log index. Blocks cannot be exchanged, since replicas flush and compact independently.
+**Beyond the parity,** each damaged replica finds the key ranges of its damaged blocks, and a follower sends them to its leader (`DamagedRangeMover`). The leader hands those that it can read to other groups. The follower's blocks are then garbage, and
+it repairs the others. That needs no new log entry and no change of leader. Blocks cannot be exchanged instead, since replicas flush and compact independently.
+
+**Cost:** A replica that stays damaged reads all its files once more, for at most 5% of the time.
+
+**Open:** Keys that the leader cannot read either stay, so overlapping damage needs the remedy. So does a cluster in which no other group can take a range, as with one of three nodes down.
 
 **Remedy:** No file with an intact copy is deleted, and `rpstore salvage` [recovers the range](../../docs/guide/damage.md#damage-that-no-replica-can-repair) from the replica that can read it.
 
 **Peers:** CockroachDB stops a node that finds a damaged table; repairing single replicas is its open issue 67568. TiKV's remedy for a range whose replicas are damaged is Online Unsafe
 Recovery, which its manual calls lossy.
 
-**Tests:** `DoubleDamageTest`, whose `ThirdMemberThatNeedsASnapshotRepairsDamageBeyondTheParity` is the expected failure.
+**Tests:** `DoubleDamageTest`.

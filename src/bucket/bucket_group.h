@@ -157,6 +157,8 @@ class BucketGroup {
                          const wire::WindowRequest& window,
                          Callback<Result<std::vector<PinnedInterval>>> done) = 0;
   virtual void ScrubRange(const KeyRange& range) = 0;
+  // See RecordStore::FindDamagedRanges. `done` is dropped if the replica goes away.
+  virtual void FindDamagedRanges(Callback<std::vector<KeyRange>> done) = 0;
   virtual std::shared_ptr<RangePurge> StartPurge(const KeyRange& range) = 0;  // See RecordStore.
 
   // The remaining non-const methods are for the leader. `done` runs when the change is applied.

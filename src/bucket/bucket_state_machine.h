@@ -103,6 +103,9 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
     window_gate_.PinWindow(std::move(intervals), options, window, std::move(done));
   }
   void ScrubRange(const KeyRange& range) override { state_.store->ScrubRange(range); }
+  void FindDamagedRanges(Callback<std::vector<KeyRange>> done) override {
+    state_.store->FindDamagedRanges(std::move(done));
+  }
   std::shared_ptr<RangePurge> StartPurge(const KeyRange& range) override {
     return state_.store->StartPurge(range);
   }

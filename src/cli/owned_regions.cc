@@ -25,6 +25,15 @@ Result<KeyRegion> GetBucketRegion(const nlohmann::json& bucket) {
   return KeyRegion{*range, SlotMask(bucket.value("slot_mask", std::uint64_t{0}))};
 }
 
+Status CheckGroupExists(Client& client, const std::string& group_id) {
+  nlohmann::json status;
+  RP_RETURN_IF_ERROR(CallAdmin(client, "status", {}, status));
+  for (const nlohmann::json& group : status["group_details"]) {
+    if (group.value("id", "") == group_id) return Status::Ok();
+  }
+  return MakeStatus(StatusCode::kInvalidArgument, "the cluster has no group {}", group_id);
+}
+
 Result<std::vector<KeyRegion>> TryListOwnedRegions(Client& client, GroupId group,
                                                    const KeyRegion& region) {
   const std::string group_id = fmt::format("{:016x}", ToInteger(group));
@@ -48,6 +57,10 @@ Result<std::vector<KeyRegion>> TryListOwnedRegions(Client& client, GroupId group
   }
   if (const std::vector<KeyRegion> gaps = listed_keys.ListGapRegions(region); !gaps.empty()) {
     return MakeError(StatusCode::kUnavailable, "no owner of {} answers", gaps.front().ToString());
+  }
+  if (owned_keys.empty()) {
+    if (Status status = CheckGroupExists(client, group_id); !status.ok())
+      return MakeError(std::move(status));
   }
   return owned_keys.ListCoveredRegions(region);
 }

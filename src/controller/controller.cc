@@ -9,6 +9,7 @@
 #include "controller/bucket_merger.h"
 #include "controller/bucket_scatterer.h"
 #include "controller/cluster_initializer.h"
+#include "controller/damaged_range_mover.h"
 #include "controller/leadership_releaser.h"
 #include "controller/load_reporter.h"
 #include "controller/member_manager.h"
@@ -91,6 +92,7 @@ class NodeController final : public Controller {
     confirmer_.RunRound();
     balancer_.RunRound();
     merger_.RunRound();
+    damaged_range_mover_.RunRound();
   }
 
   void PublishRoutes() {
@@ -155,6 +157,7 @@ class NodeController final : public Controller {
   Balancer balancer_{context_, mover_};
   BucketScatterer scatterer_{context_, mover_};
   BucketMerger merger_{context_, mover_};
+  DamagedRangeMover damaged_range_mover_{context_, mover_};
   std::unique_ptr<Timer> round_timer_;
 };
 

@@ -128,9 +128,9 @@ void AddRebalanceGoal(const LoadModel& model, const GroupLoad& group, double sla
 }  // namespace
 
 std::string_view GetMoveReasonName(MoveReason reason) {
-  constexpr std::array<std::string_view, 9> kNames = {"relieve",  "rotate",  "rebalance",
-                                                      "evacuate", "scatter", "divide",
-                                                      "spread",   "gather",  "merge"};
+  constexpr std::array<std::string_view, 10> kNames = {"relieve", "rotate", "rebalance", "evacuate",
+                                                       "scatter", "divide", "spread",    "gather",
+                                                       "merge",   "damage"};
   return kNames.at(ToInteger(reason));
 }
 

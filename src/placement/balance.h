@@ -29,6 +29,7 @@ enum class MoveReason : std::uint8_t {
   kSpread,        // A hot spot saturates a member. See PlanSpreads.
   kSlotMerge,     // A spread tail has cooled. See FindCoolTails.
   kBucketMerge,   // A nearly empty bucket joins its neighbor. See FindStrandedBuckets.
+  kDamage,        // A follower cannot read the range. See DamagedRangeMover.
 };
 
 // Returns the name of `reason` in logs and metrics.

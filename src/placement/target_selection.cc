@@ -246,6 +246,7 @@ bool ShouldAcceptOffer(const LoadModel& model, const RangeOffer& offer, const Gr
     case MoveReason::kScatter:
     case MoveReason::kSlotMerge:
     case MoveReason::kBucketMerge:
+    case MoveReason::kDamage:
       return true;
   }
   return false;

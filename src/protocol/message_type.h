@@ -56,6 +56,7 @@ enum class MessageType : std::uint8_t {
   kSaveClusterId = 85,
   kRenewLease = 86,
   kExchangeWalPosition = 87,
+  kMoveDamagedRanges = 89,
   kReportReads = 90,
   kTakeCensus = 91,
   kAuthorizeReplicas = 92,

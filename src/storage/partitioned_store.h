@@ -62,6 +62,9 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   std::shared_ptr<RangePurge> StartPurge(const KeyRange& range) override;
   void ScrubRange(const KeyRange& range) override { scrubber_.ScrubRange(range); }
   void VerifyFiles(Callback<Status> done) override { scrubber_.VerifyFiles(std::move(done)); }
+  void FindDamagedRanges(Callback<std::vector<KeyRange>> done) override {
+    scrubber_.FindDamagedRanges(std::move(done));
+  }
   Status CheckDisk() const override;
 
  private:

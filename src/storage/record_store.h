@@ -168,6 +168,8 @@ class RecordStore {
   // Verifies every file on the disk now, without a rate limit. Reports the first damage even if the
   // file could be restored.
   virtual void VerifyFiles(Callback<Status> done) = 0;
+  // Runs VerifyFiles, and finds the key ranges of the damaged blocks that the store still uses.
+  virtual void FindDamagedRanges(Callback<std::vector<KeyRange>> done) = 0;
   // Returns an error while flushes fail, or a flush or a step of the scrub hangs.
   virtual Status CheckDisk() const = 0;
 };

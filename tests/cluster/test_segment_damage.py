@@ -139,6 +139,8 @@ def test_slot_mask_limits_an_erasure_and_a_restore(cluster, tmp_path):
     cluster.run_command("restore", tmp_path / "backup", *bounds, "--slot-mask", "ffffffff00000000")
     assert scan_records(cluster) == kept_records
 
+    result = cluster.run_command("erase-range", "--no-count", *bounds, "--group", "1", check=False)
+    assert result.returncode == 2 and "has no group" in result.stderr, result
     for arguments in (["erase-range", *bounds, "--slot-mask", "ff"],
                       ["erase-range", "--no-count", *bounds, "--slot-mask", "0"],
                       ["erase-range", "--no-count", *bounds, "--slot-mask", "0-15"],

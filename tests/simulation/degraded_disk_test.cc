@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "protocol/frame.h"
 #include "simulation/harness/route_load.h"
 #include "simulation/harness/scenario_steps.h"
 #include "simulation/harness/segment_damage.h"
@@ -181,6 +182,11 @@ TEST(DegradedDiskTest, InsertThatNeedsABlockThatNoReplicaCanRepairBlocksNoOtherW
 
 // The leader, `nodes[0]`, loses later keys instead.
 void DamageFirstKeysExceptOnLeader(SimCluster& cluster, const std::vector<std::size_t>& nodes) {
+  // The group would otherwise heal, by moving the followers' damaged ranges.
+  cluster.world().network().SetFrameFilter([](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = frame && frame->header.type == MessageType::kMoveDamagedRanges};
+  });
   for (const std::size_t node : nodes) {
     SimulatedDisk& disk = cluster.machine(node).disk();
     for (const std::string& path : disk.ListFiles(".seg")) {

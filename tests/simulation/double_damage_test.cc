@@ -4,7 +4,6 @@
 
 #include "simulation/harness/scenario_steps.h"
 #include "simulation/harness/segment_damage.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -94,7 +93,8 @@ TEST_F(DoubleDamageTest, ThirdMemberWithOtherDamageRetainsItsFiles) {
 TEST_F(DoubleDamageTest, ThirdMemberThatNeedsASnapshotRepairsDamageBeyondTheParity) {
   ASSERT_NO_FATAL_FAILURE(OutrunThirdMember());
   ASSERT_NO_FATAL_FAILURE(DamageRunningMembers());
-  EXPECT_KNOWN_BUG("two-damaged-blocks-never-heal", cluster_.CheckReplicasAgree().ok());
+  EXPECT_EQ(cluster_.CheckReplicasAgree().ToString(), "ok");
+  EXPECT_EQ(client_.Scan().value().records.size(), kRecordCount + 1);
 }
 
 }  // namespace

@@ -16,15 +16,14 @@ constexpr std::uint64_t kUrgentJobBytes = std::uint64_t{16} << 20;
 // A pass over a large store takes days, and a deleted file's descriptor may be evicted meanwhile.
 constexpr Duration kListingInterval = std::chrono::seconds(10);
 
-Status VerifyTable(const TableLocation& location) {
-  const auto contents = TableContents::Load(location, IoMode::kBlocking);
-  if (!contents) return contents.error();
-  const auto blocks = (*contents)->ReadBlocks({0, (*contents)->block_count()}, IoMode::kBlocking);
+Status VerifyBlocks(const TableContents& contents, const TableLocation& location,
+                    BlockInterval interval) {
+  const auto blocks = contents.ReadBlocks(interval, IoMode::kBlocking);
   if (!blocks) return blocks.error();
-  const auto columns = (*contents)->ReadCommitTimeColumns({0, blocks->size()}, IoMode::kBlocking);
+  const auto columns = contents.ReadCommitTimeColumns(interval, IoMode::kBlocking);
   if (!columns) return columns.error();
   for (std::size_t index = 0; index < blocks->size(); ++index) {
-    const BlockInfo expected = (*contents)->GetBlock(index);
+    const BlockInfo expected = contents.GetBlock(interval.begin + index);
     const auto header = VerifyBlock((*blocks)[index].view());
     if (!header || header->first_key != expected.first_key ||
         !VerifyCommitTimes((*blocks)[index], (*columns)[index])) {
@@ -33,6 +32,30 @@ Status VerifyTable(const TableLocation& location) {
     }
   }
   return {};
+}
+
+Status VerifyTable(const TableLocation& location) {
+  const auto contents = TableContents::Load(location, IoMode::kBlocking);
+  if (!contents) return contents.error();
+  return VerifyBlocks(**contents, location, {0, (*contents)->block_count()});
+}
+
+void AppendDamagedRanges(const TableLocation& location, const KeyRange& clip,
+                         std::vector<KeyRange>& ranges) {
+  const auto contents = TableContents::Load(location, IoMode::kBlocking);
+  if (!contents) {
+    if (contents.error().code() == StatusCode::kCorruption) ranges.push_back(clip);
+    return;
+  }
+  const BlockInterval interval = (*contents)->FindOverlappingBlocks(clip);
+  for (std::size_t index = interval.begin; index < interval.end; ++index) {
+    if (VerifyBlocks(**contents, location, {index, index + 1}).code() != StatusCode::kCorruption) {
+      continue;
+    }
+    const BlockInfo block = (*contents)->GetBlock(index);
+    ranges.push_back(
+        clip.Intersect({std::string(block.first_key), KeyRange::ForKey(block.last_key).high}));
+  }
 }
 
 // Adding parity frees no space, and none at all of a file that a hard link or a snapshot of the
@@ -85,6 +108,7 @@ void Scrubber::JobResult::HandleFailure(const SegmentFile& file, const Status& f
   if (failure.code() == StatusCode::kCorruption) {
     if (!store_closed && file.Restore().ok()) return restored_damage.push_back(failure);
     rewritten_file_ids.push_back(file.id());
+    damaged_file_ids.push_back(file.id());
   }
   if (status.code() != StatusCode::kCorruption) status = failure;
 }
@@ -103,7 +127,28 @@ void Scrubber::VerifyFiles(Callback<Status> done) {
   if (!running_) StartUrgentJob();
 }
 
+void Scrubber::FindDamagedRanges(Callback<std::vector<KeyRange>> done) {
+  VerifyFiles([this, done = std::move(done)](const Status& /*status*/) mutable {
+    std::vector<std::pair<TableLocation, KeyRange>> tables;
+    partitions_.VisitTables(KeyRange::All(), [&](const TableRef& reference) {
+      const Table& table = *reference.table;
+      if (table.is_on_disk() && damaged_file_ids_.contains(table.location.file->id())) {
+        tables.emplace_back(table.location, reference.clip);
+      }
+    });
+    context_.RunJob(
+        WorkClass::kBackground,
+        [tables = std::move(tables)] {
+          std::vector<KeyRange> ranges;
+          for (const auto& [location, clip] : tables) AppendDamagedRanges(location, clip, ranges);
+          return ranges;
+        },
+        std::move(done));
+  });
+}
+
 void Scrubber::StartPass() {
+  damaged_file_ids_.clear();
   for (const auto& file : segments_.files()) pending_file_ids_.insert(file->id());
   progress_ = {};
   pass_status_ = {};
@@ -194,6 +239,7 @@ void Scrubber::StartJob(absl::AnyInvocable<JobResult()> verify) {
   context_.RunJob(WorkClass::kBackground, std::move(verify), [this](const JobResult& result) {
     running_ = false;
     for (const std::uint64_t id : result.rewritten_file_ids) compactor_.RequestRewrite(id);
+    damaged_file_ids_.insert(result.damaged_file_ids.begin(), result.damaged_file_ids.end());
     context_.ReportIfCorrupt(result.status);
     context_.runtime().HitProbe(result.status.ok() ? "storage.scrub_passed"
                                                    : "storage.scrub_failed");

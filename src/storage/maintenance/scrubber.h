@@ -35,6 +35,8 @@ class Scrubber {
   void Tick(std::uint64_t budget_bytes);
   // See RecordStore::VerifyFiles.
   void VerifyFiles(Callback<Status> done);
+  // See RecordStore::FindDamagedRanges.
+  void FindDamagedRanges(Callback<std::vector<KeyRange>> done);
   // Verifies the tables that overlap `range`, without a rate limit.
   void ScrubRange(const KeyRange& range);
   // Returns for how long the current job has been running, or zero.
@@ -60,6 +62,7 @@ class Scrubber {
 
     Status status;
     std::vector<std::uint64_t> rewritten_file_ids;
+    std::vector<std::uint64_t> damaged_file_ids;
     std::vector<Status> restored_damage;
   };
 
@@ -75,6 +78,7 @@ class Scrubber {
   const SegmentSet& segments_;
   Compactor& compactor_;
   std::set<std::uint64_t> pending_file_ids_;  // Of the periodic pass; empty between passes.
+  std::set<std::uint64_t> damaged_file_ids_;  // Of the current or last pass.
   FileProgress progress_;
   TableQueue urgent_queue_;
   // The callers of VerifyFiles that wait for the current pass, and for the next one.

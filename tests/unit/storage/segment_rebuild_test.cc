@@ -128,7 +128,9 @@ TEST_F(SegmentRebuildTest, RebuildsUnreadableSectors) {
   for (const std::uint64_t offset : {std::uint64_t{8192}, (original_.size() / 4096 - 1) * 4096}) {
     BadSectorFile bad_file(file, offset, offset + 8192);
     const auto inode = OpenInode();
-    const Status damage(StatusCode::kCorruption, "bad sector");
+    const Status damage = VerifySegmentFile(bad_file, path_, original_.size());
+    ASSERT_EQ(damage.code(), StatusCode::kIoError);
+    ASSERT_FALSE(RestoreSegmentFile(GetFileSystem(), path_, bad_file).ok());
     EXPECT_TRUE(RebuildFromParity(GetFileSystem(), path_, bad_file, damage).ok());
     EXPECT_NE(OpenInode(), inode);
     EXPECT_TRUE(ReadFile(*OpenInode()) == original_);
