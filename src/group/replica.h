@@ -114,7 +114,7 @@ class Replica {
   // already serves its damaged copy continues to.
   virtual void ReportDamagedFile(const Status& cause) = 0;
   // Called inside Apply, for an entry that discards records. Retains a copy of the state before the
-  // entry. It is written before any checkpoint that covers the entry, and a failure is only logged.
+  // entry. No checkpoint covers the entry until the copy is durable, so a restart repeats the call.
   virtual void RetainAppliedState(CopyReason reason) = 0;
 
   // Leader only. Adds `replacement` as a learner, then swaps it for `member` by joint consensus.
