@@ -115,6 +115,7 @@ def test_damaged_block_of_late_records_erases_no_older_record(start_cluster, tmp
         for options in copies[0][2]:
             cluster.run_command("restore", older_directory, *shlex.split(options))
     assert scan_records(cluster) == [record for record in records if record not in late_records]
+    run_until_success(cluster, "verify")
 
 
 def test_runbook_restores_the_inserts_that_the_log_has(start_cluster, tmp_path):
