@@ -10,4 +10,4 @@
 
 **What remains.** If A and B reboot again before they have met C, they are unverified and vote for it. Refusing then too would stop a group for good after two correct commands under a clock that was set back.
 
-**Test.** `AuthorizationTest.VoterFromTwoForgottenAuthorizationsIsNotElected`.
+**Test.** `ForgottenAuthorizationTest`, of which `RebootedVotersDoNotElectTheAbsentOne` is the expected failure.

@@ -41,10 +41,11 @@ class LeaseHolder {
     return host_count < kMinHostCount ? 0 : std::min(kMaxGrantCount, host_count / 2);
   }
 
-  // `spare_count` of the hosts can grant, but count only as far as they make a lease required.
+  // `spare_count` of the hosts can grant, but count as one, and only as the last of kMinHostCount.
   static std::size_t CountRequiredGrants(std::size_t host_count, std::size_t spare_count) {
-    return CountRequiredGrants(
-        std::max(host_count - spare_count, std::min(host_count, kMinHostCount)));
+    const std::size_t other_count = host_count - spare_count;
+    return CountRequiredGrants(other_count +
+                               (spare_count > 0 && other_count < kMinHostCount ? 1 : 0));
   }
 
   std::size_t GetRequiredGrantCount() const {

@@ -27,6 +27,12 @@ std::size_t CountActiveHosts(const Membership& membership, const std::set<HostId
       hosts, [&](HostId host) { return GetHostMode(membership, host) == NodeMode::kActive; });
 }
 
+// With fewer active ones, `hosts` predate the drain, and lack the hosts that took over its
+// replicas.
+bool NeedsDrainedHosts(const Membership& membership, const std::set<HostId>& hosts) {
+  return CountActiveHosts(membership, hosts) + 2 == LeaseHolder::kMinHostCount;
+}
+
 bool MayServe(const Membership& membership, const NodeInfo& node) {
   return node.mode == NodeMode::kActive && !membership.IsNodeSuspected(node.peer.id);
 }
@@ -92,7 +98,7 @@ std::set<HostId> SelectNextHosts(const Membership& membership, const std::set<Ho
            (hosts.contains(node.host) || MayServe(membership, node));
   }));
   next_hosts = DropReplacedHosts(membership, next_hosts);
-  if (CountActiveHosts(membership, next_hosts) + 1 >= LeaseHolder::kMinHostCount) return next_hosts;
+  if (!NeedsDrainedHosts(membership, next_hosts)) return next_hosts;
   for (const HostId host : ListDrainedHosts(membership)) {
     if (!membership.IsNodeSuspected(GetFirstLoop(host))) next_hosts.insert(host);
   }
@@ -115,7 +121,7 @@ std::set<HostId> ListReleasedHosts(const Membership& membership, const std::set<
     if (GetHostMode(membership, host) != NodeMode::kActive) released.insert(host);
   }
   EraseHostsInGroups(membership, released);
-  if (CountActiveHosts(membership, hosts) + 1 < LeaseHolder::kMinHostCount) {
+  if (NeedsDrainedHosts(membership, hosts)) {
     std::erase_if(released, [&](HostId host) {
       return GetHostMode(membership, host) == NodeMode::kDraining;
     });

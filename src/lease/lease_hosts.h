@@ -13,15 +13,15 @@ std::set<HostId> ListKnownHosts(const Membership& membership);
 
 // Returns the hosts to count after a renewal by `hosts`: those of them that are up or in a group,
 // and the active, unsuspected hosts that are in a group. A route alone adds none, since that of a
-// restarted replica may name hosts that were lost or drained long ago. If too few of them are
-// active to need a lease, it adds the running drained hosts.
+// restarted replica may name hosts that were lost or drained long ago. If one active host is
+// missing for a lease, it adds the running drained hosts.
 std::set<HostId> SelectNextHosts(const Membership& membership, const std::set<HostId>& hosts);
 
 // Returns the draining hosts that are in no group.
 std::set<HostId> ListDrainedHosts(const Membership& membership);
 
 // Returns those of `hosts` that stop counting without a renewal: the removed, the dead and, unless
-// no lease would be required without them, the drained ones.
+// one active host is missing for a lease, the drained ones.
 std::set<HostId> ListReleasedHosts(const Membership& membership, const std::set<HostId>& hosts);
 
 // Returns the known hosts that no majority needs: the drained ones, and the suspected ones that are

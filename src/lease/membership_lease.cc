@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
@@ -142,7 +143,35 @@ void MembershipLease::StartRound(BootTime now, const std::set<HostId>& hosts) {
   std::set<HostId> next_hosts = SelectNextHosts(membership_, hosts);
   are_hosts_stable_ = was_complete && !has_open_suspicion && next_hosts == hosts &&
                       current_round_hosts_ == completed_round_hosts_;
+  needs_early_round_ = false;
+  if (!PrepareNextHosts(next_hosts)) next_hosts.insert(hosts.begin(), hosts.end());
   holder_.StartRound(now, std::move(next_hosts));
+}
+
+// A forced recovery would otherwise trust the earlier quorum, if its survivors have missed the
+// gossip.
+bool MembershipLease::PrepareNextHosts(const std::set<HostId>& next_hosts) {
+  const std::set<HostId>& hosts = holder_.ListHosts();
+  const std::uint32_t grant_count = ComputeLeaseQuorum(membership_, next_hosts).grant_count;
+  if (!holder_.IsRequired() || grant_count >= ComputeLeaseQuorum(membership_, hosts).grant_count) {
+    next_grant_count_.reset();
+    return true;
+  }
+  if (std::exchange(next_grant_count_, grant_count) != grant_count)
+    is_next_grant_count_saved_ = false;
+  if (is_next_grant_count_saved_) return true;
+  PublishQuorum();
+  std::set<NodeId> recipients;
+  for (const NodeInfo* node : ListGrantors(membership_)) {
+    if (node->up && hosts.contains(node->host)) recipients.insert(node->peer.id);
+  }
+  const auto record_save = [this, grant_count](const std::set<HostId>& saving_hosts) {
+    if (next_grant_count_ != grant_count || saving_hosts.size() < holder_.GetRequiredGrantCount())
+      return;
+    is_next_grant_count_saved_ = needs_early_round_ = true;
+  };
+  membership_.ReplicateNodeModes({}, recipients, guard_.Wrap(record_save));
+  return false;
 }
 
 void MembershipLease::UpdateHosts(BootTime now) {
@@ -150,7 +179,8 @@ void MembershipLease::UpdateHosts(BootTime now) {
   SaveHosts(hosts);
   holder_.SetSpareHosts(ListDrainedHosts(membership_));
   // An early round lets a new host receive replicas and ranges within a step.
-  if (holder_.IsRoundDue(now) || (holder_.IsRoundComplete() && KnowsUnadmittedHost())) {
+  if (holder_.IsRoundDue(now) ||
+      (holder_.IsRoundComplete() && (needs_early_round_ || KnowsUnadmittedHost()))) {
     StartRound(now, hosts);
   }
   const std::set<HostId> released = ListReleasedHosts(membership_, hosts);
@@ -162,9 +192,12 @@ void MembershipLease::UpdateHosts(BootTime now) {
 
 // A forced recovery learns from it whether this node stops by itself behind a partition.
 void MembershipLease::PublishQuorum() {
-  membership_.PublishLeaseQuorum(holder_.DependsOnGrants()
-                                     ? ComputeLeaseQuorum(membership_, holder_.ListHosts())
-                                     : LeaseQuorum());
+  LeaseQuorum quorum;
+  if (holder_.DependsOnGrants() && next_grant_count_ != 0) {
+    quorum = ComputeLeaseQuorum(membership_, holder_.ListHosts());
+    quorum.grant_count = std::min(quorum.grant_count, next_grant_count_.value_or(UINT32_MAX));
+  }
+  membership_.PublishLeaseQuorum(quorum);
 }
 
 void MembershipLease::RunStep() {

@@ -66,6 +66,9 @@ class MembershipLease {
   void StartRound(BootTime now, const std::set<HostId>& hosts);
   void UpdateHosts(BootTime now);
   void PublishQuorum();
+  // Returns whether the node may count `next_hosts` after the next renewal. If they need fewer
+  // grants, it first has as many hosts save that as a renewal needs.
+  bool PrepareNextHosts(const std::set<HostId>& next_hosts);
   void RunStep();
   void SendRequests(BootTime now);
   void ReportState();
@@ -86,6 +89,10 @@ class MembershipLease {
   // The last two rounds had the same hosts, and the view has not changed since. A step then takes
   // no time that grows with the cluster.
   bool are_hosts_stable_ = false;
+  // The lower number of grants that the next hosts need, and whether enough hosts have saved it.
+  std::optional<std::uint32_t> next_grant_count_;
+  bool is_next_grant_count_saved_ = false;
+  bool needs_early_round_ = false;
   // The result of ListExcludedHosts, until the next step that follows a change.
   mutable std::optional<std::set<HostId>> excluded_hosts_;
   // The result of ListGrantors, or empty if the view has changed since.

@@ -35,6 +35,7 @@ void ModeReplicator::ReplicateModes(const std::set<NodeId>& nodes,
   wire::GossipMessage request;
   for (const NodeId node : nodes) view_.AddModeEntry(node, request);
   view_.AddRecentRetirements(request);
+  view_.AddNodeEntry(view_.self().peer.id, request);  // For its LeaseQuorum.
   for (const auto& [id, node] : view_.nodes()) {
     if (!recipients.contains(id)) continue;
     ++replication->open_count;

@@ -112,6 +112,30 @@ TEST_F(AgedClusterTest, LeaderChangeDuringALosslessRemovalIsNoLoss) {
   EXPECT_TRUE(result) << result.error().ToString();
 }
 
+TEST_F(AgedClusterTest, NodeThatMissedTheDrainOfItsPeersGetsALease) {
+  cluster_.machine(3).Crash();
+  for (int count = 0; count < 2; ++count) cluster_.AddNode();
+  world_.RunFor(30s);
+  ASSERT_NO_FATAL_FAILURE(RepeatCommand("node-drain", {0, 1}, "done"));
+  for (const std::size_t node : {0, 1}) cluster_.DestroyNode(node);
+  ASSERT_TRUE(cluster_.StartNode(3).ok());
+  world_.RunFor(40s);
+  EXPECT_TRUE(cluster_.node(3)->context().lease.IsHeld());
+}
+
+TEST_F(AgedClusterTest, SurvivorKnowsThatAPairHasStoppedNeedingALease) {
+  cluster_.DestroyNode(3);
+  const auto needs_lease = [this](std::size_t node) {
+    return cluster_.node(node)->context().lease.IsRequired();
+  };
+  ASSERT_TRUE(world_.RunUntil([&] { return !needs_lease(0) || !needs_lease(1); }, 2min));
+  const NodeId id = cluster_.node_id(needs_lease(0) ? 1 : 0);
+  cluster_.machine(2).CutPower();
+  for (const std::size_t node : {0, 1}) cluster_.DestroyNode(node);
+  ASSERT_TRUE(cluster_.StartNode(2).ok());
+  EXPECT_EQ(cluster_.node(2)->context().membership.nodes().at(id).lease_quorum.grant_count, 0);
+}
+
 // A container that restarts without its volume is a new node at a new address.
 TEST_F(AgedClusterTest, VolumesThatReturnInPlaceOfEmptyNodesAtNewAddressesLoseNoWrite) {
   const NodeIndexes volumes = cluster_.FindReplicaNodes(kKey);
