@@ -8,4 +8,4 @@
 
 **Fix.** The remaining nodes [save it with the mode](stop-after-drain-orphans-group.md). Eight of eight trials then ended healthy.
 
-**Test.** `ShrinkTest`, which restarts a remaining node.
+**Test.** `AgedClusterTest.NodeCommandSavesARetirementThatGossipHasNotSpread`.

@@ -10,4 +10,4 @@
 
 **Cost.** About 30 bytes for each recent retirement entry in those requests. Nodes of 0.7.0 merge them too.
 
-**Test.** `ShrinkTest`.
+**Tests.** `AgedClusterTest.NodeCommandSavesARetirementThatGossipHasNotSpread`, `ShrinkTest`.

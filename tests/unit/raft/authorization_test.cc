@@ -88,10 +88,10 @@ bool ForgottenAuthorizationTest::KeepsWrite(bool reboots_again) {
   if (reboots_again) RebootWithout({kC});
   ForgetCommitsFrom(first_lost_index);
   HealLinks();
-  for (int count = 0; count < 10; ++count) {
-    GetRaft(kC).StartCampaign();
-    RunTicks(3);
-  }
+  CutOneWayLink(kA, kB);  // Only C can collect enough votes.
+  CutOneWayLink(kB, kA);
+  RunTicks(40);
+  HealLinks();
   RunTicks(40);
   EXPECT_NE(FindLeader(), NodeId{});
   return GetRaft(FindLeader()).log().Contains(write);
