@@ -1,13 +1,14 @@
-# twice-confirmed-old-disk-discards-new-writes: A machine from before a wrong `confirm-disks` could be elected, and displace the writes since (narrowed)
+# twice-confirmed-old-disk-discards-new-writes: A machine from before a wrong `confirm-disks` could be elected, and displace the writes since (open)
 
 **Found by** a model-run reading of [an earlier fix](repeated-generation-reuses-terms.md), and then reproduced in a Raft test.
 
-**Symptom.** A and C were confirmed twice. A then ran on a disk from before both, and was wrongly confirmed with B. When C returned, A and B elected it, and their writes survived only in retained copies.
+**Symptom.** A and C were confirmed twice. A then ran on a disk from before both, and was wrongly confirmed with B. After another reboot C returned and was elected, and its log lacked their write.
 
 **Cause.** The third command started generation 1 again, and C's log ended in generation 2.
 
-**Fix.** An authorized term contains the time of its command. A verified voter refuses a candidate whose higher generation was authorized earlier than its own. Only the refusal uses the clock, so a wrong clock can delay an election but elect no outdated log.
+**Failed attempt.** An authorized term contains the time of its command, so a verified voter refused a candidate whose higher generation was authorized earlier than its own. That was undone.
+With verified voters, the test kept the write without the rule too. With the rule and a cut between A and B, the test never ended, probably because each side took its log for the newer one and answered every pre-vote with its own.
 
-**What remains.** If A and B reboot again before they have met C, they are unverified and vote for it. Refusing then too would stop a group for good after two correct commands under a clock that was set back.
+**Not built.** Unverified voters could refuse too, but two correct commands under a clock that was set back would then stop the group.
 
-**Test.** `ForgottenAuthorizationTest`, of which `RebootedVotersDoNotElectTheAbsentOne` is the expected failure.
+**Test.** `AuthorizationTest.VoterFromTwoForgottenAuthorizationsIsNotElected` is the expected failure.

@@ -120,13 +120,6 @@ Message Raft::MakeVoteReply(MessageKind kind, const Message& request, bool grant
   return reply;
 }
 
-// Only the refusal depends on the operator's clock, so a wrong one elects no outdated log. A
-// restart ends it.
-bool Raft::HasNewerLogThan(LogPosition position) const {
-  const LogPosition last = log_.GetLastPosition();
-  return last > position || (verified_ && IsAuthorizedOver(last.term, position.term));
-}
-
 // When a leader dies, both followers start a pre-vote in the same instant. They are ranked by (last
 // position, node id): the lower one yields, and the higher one repeats its request, which the other
 // may have refused before it noticed the failure.
@@ -137,7 +130,7 @@ void Raft::HandlePreVote(const Message& request) {
       role_ == ReplicaRole::kPreCandidate && tick_count_ - campaign_start_tick_ < kTieBreakTicks;
   const bool wins_tie = is_competing && request.term == term() + 1 && self() > request.from.node;
   const bool has_higher_priority =
-      HasNewerLogThan(request.position) || (last == request.position && wins_tie);
+      last > request.position || (last == request.position && wins_tie);
   effects_.messages.push_back(
       MakeVoteReply(MessageKind::kPreVoteReply, request, is_timely && !has_higher_priority));
   if (!is_timely || role_ == ReplicaRole::kCandidate) return;
@@ -155,7 +148,7 @@ void Raft::HandlePreVote(const Message& request) {
 void Raft::HandleVote(const Message& request) {
   const bool can_vote =
       hard_state_.vote == request.from || (hard_state_.vote == ReplicaId{} && leader_ == NodeId{});
-  if (!can_vote || HasNewerLogThan(request.position)) {
+  if (!can_vote || request.position < log_.GetLastPosition()) {
     effects_.messages.push_back(MakeVoteReply(MessageKind::kVoteReply, request, false));
     return;
   }

@@ -272,7 +272,6 @@ class Raft {
   void RequestVotes(MessageKind kind, Term proposed_term);
   void BecomeCandidate(Term min_term = {});
   Message MakeVoteReply(MessageKind kind, const Message& request, bool granted) const;
-  bool HasNewerLogThan(LogPosition position) const;
   void HandlePreVote(const Message& request);
   void HandleVote(const Message& request);
   void HandleVoteReply(const Message& reply);

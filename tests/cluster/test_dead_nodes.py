@@ -84,8 +84,11 @@ def test_dead_pair_that_keeps_running_stops_before_its_range_is_recovered(
     def run_on_majority(*arguments: object) -> bool:
         return cluster.run_command(*arguments, *other_seeds, check=False).returncode == 0
 
+    # The statement is false. It is needed if the pair had not published its lease quorums yet.
     wait_until(lambda: run_on_majority("node", "remove", "--dead", "--accept-data-loss",
-                                       *(node.address for node in pair)), "the pair is dead", 120)
+                                       *(node.address for node in pair),
+                                       *cluster.make_power_off_options(pair)),
+               "the pair is dead", 120)
     wait_until(lambda: run_on_majority("put", "key", "new"), "the range is recovered", 120)
     network.reconnect(pair_hosts, [CLIENTS])
     network.partition(other_hosts, [CLIENTS])

@@ -62,14 +62,8 @@ TEST_F(AuthorizationTest, MajorityIsVerifiedInANewGenerationWithoutAForcedEntry)
   EXPECT_TRUE(GetRaft(kA).verified());
 }
 
-class ForgottenAuthorizationTest : public AuthorizationTest {
- protected:
-  // A and B are authorized without C, on disks that lack two earlier authorizations. Returns
-  // whether they keep their write when C returns and campaigns.
-  bool KeepsWrite(bool reboots_again);
-};
-
-bool ForgottenAuthorizationTest::KeepsWrite(bool reboots_again) {
+// A and B are authorized without C, on disks that lack two earlier authorizations.
+TEST_F(AuthorizationTest, VoterFromTwoForgottenAuthorizationsIsNotElected) {
   const DurableState old_disk = CopyDisk(kA);
   const LogIndex first_lost_index = GetRaft(kA).log().GetLastIndex() + 1;
   for (int count = 0; count < 2; ++count) {
@@ -85,25 +79,13 @@ bool ForgottenAuthorizationTest::KeepsWrite(bool reboots_again) {
   EXPECT_TRUE(CommitCommand());
   const LogPosition write = GetRaft(FindLeader()).GetCommitPosition();
 
-  if (reboots_again) RebootWithout({kC});
+  RebootWithout({kC});
   ForgetCommitsFrom(first_lost_index);
   HealLinks();
-  CutOneWayLink(kA, kB);  // Only C can collect enough votes.
-  CutOneWayLink(kB, kA);
-  RunTicks(40);
-  HealLinks();
-  RunTicks(40);
-  EXPECT_NE(FindLeader(), NodeId{});
-  return GetRaft(FindLeader()).log().Contains(write);
-}
-
-TEST_F(ForgottenAuthorizationTest, VerifiedVotersDoNotElectTheAbsentOne) {
-  EXPECT_TRUE(KeepsWrite(/*reboots_again=*/false));
-}
-
-TEST_F(ForgottenAuthorizationTest, RebootedVotersDoNotElectTheAbsentOne) {
+  RunTicks(80);
+  ASSERT_NE(FindLeader(), NodeId{});
   EXPECT_KNOWN_BUG("twice-confirmed-old-disk-discards-new-writes",
-                   KeepsWrite(/*reboots_again=*/true));
+                   GetRaft(FindLeader()).log().Contains(write));
 }
 
 TEST(AuthorizedTermTest, GrowsWithTheTimeAndLeavesTermsForElections) {
