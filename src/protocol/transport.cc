@@ -141,7 +141,9 @@ class PooledTransport final : public Transport {
   void CloseRevokedConnections() override {
     const auto is_revoked = [this](const Channel& channel) { return IsClientRevoked(channel); };
     for (Channel* channel : channels_.SelectChannels(is_revoked)) {
-      SendGoodbye(*channel, {StatusCode::kUnavailable, kRevokedMessage});
+      // With link-time optimization, GCC 12 falsely warns of an overflow in a plain copy of the
+      // text.
+      SendGoodbye(*channel, MakeStatus(StatusCode::kUnavailable, "{}", kRevokedMessage));
       RemoveChannel(*channel);
     }
   }
