@@ -120,3 +120,15 @@ In release, seeds 1 to 20 of the seven profiles take 2.5 CPU-seconds on average:
 
 On two busy cores, the scheduler ran `programs`, `unit-build` and `unit-threads` in sequence, and the 500 threaded tests passed in 62 s. So did a sample of 40 pytest tests, of which the slowest took 209 s.
 No stage has a time limit. Of CTest's tests one has, 300 s, and it takes 2 s in release and 27 s under ASan.
+
+## Overlapping the timed stages
+
+The five timed stages ran in series, and each held 12 CPUs, of which pytest used four. Now pytest has one worker for each of its 12 CPUs, and one other timed stage runs beside it on six.
+With nine workers on nine CPUs, at a load average of about 90, its 824 tests took 7:45, and the two that failed did so for faults in the product. Each stage is killed after 45 minutes on 32 CPUs, or proportionally later on fewer.
+
+Running the untimed stages with `SCHED_IDLE` on the reserved CPUs was considered and not built: a starved process that holds a file system lock could stall a timed test's syncs.
+
+## The real server under sanitizers
+
+At 2743dde7, `test_http.py`, `test_gateway.py`, `test_gateway_security.py` and `test_queries.py` ran once against an ASan with UBSan build of `rpstore`, and once against a TSan build, through `RPSTORE_BINARY`. Leak detection was off.
+Neither printed a report. Of 125 tests, 123 passed and one was an expected failure. `test_gateway_keeps_its_memory_limit_over_different_large_queries` failed in both: two or three of its four queries got 429 instead of 400, probably since the slower build outlasts their wait for memory.

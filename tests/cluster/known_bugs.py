@@ -1,4 +1,4 @@
-"""Marks the expected failures of the bugs in docs/known-issues.md."""
+"""Marks the expected failures of the bugs in the README's known issues."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager

@@ -84,7 +84,7 @@ def test_dead_pair_that_keeps_running_stops_before_its_range_is_recovered(
     def run_on_majority(*arguments: object) -> bool:
         return cluster.run_command(*arguments, *other_seeds, check=False).returncode == 0
 
-    # The statement is false. It is needed if the pair had not published its lease quorums yet.
+    # The statement is false. It is needed since the new pair has not published its lease quorums.
     wait_until(lambda: run_on_majority("node", "remove", "--dead", "--accept-data-loss",
                                        *(node.address for node in pair),
                                        *cluster.make_power_off_options(pair)),

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "simulation/harness/sim_cluster.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -43,6 +44,15 @@ class MovedRangeWriteTest : public testing::Test {
     });
   }
 
+  void LeaveOutdatedSurvivor() {
+    world_.network().IsolateMachine(cluster_.machine(source_nodes_[2]));
+    ASSERT_EQ(HandOffUpperKeys().ToString(), "ok");
+    world_.RunFor(1s);
+    for (const std::size_t index : {0, 1}) cluster_.machine(source_nodes_[index]).Crash();
+    world_.network().HealAllLinks();
+    world_.RunFor(10s);
+  }
+
   SimClient& AddClientOf(std::size_t node) {
     return cluster_.AddClient({.seeds = {cluster_.machine(node).address()}});
   }
@@ -66,14 +76,21 @@ TEST_F(MovedRangeWriteTest, MovedKeyBehindAnUnavailableOneIsStored) {
 }
 
 TEST_F(MovedRangeWriteTest, OutdatedSurvivorLeadsItsClientToTheOwner) {
-  world_.network().IsolateMachine(cluster_.machine(source_nodes_[2]));
-  ASSERT_EQ(HandOffUpperKeys().ToString(), "ok");
-  world_.RunFor(1s);
-  for (const std::size_t index : {0, 1}) cluster_.machine(source_nodes_[index]).Crash();
-  world_.network().HealAllLinks();
-  world_.RunFor(10s);
+  ASSERT_NO_FATAL_FAILURE(LeaveOutdatedSurvivor());
   EXPECT_EQ(AddClientOf(source_nodes_[2]).Put("z", "new").ToString(), "ok");
   EXPECT_EQ(AddClientOf(source_nodes_[2]).EraseRange({"x", "zz"}).ToString(), "ok");
+}
+
+TEST_F(MovedRangeWriteTest, OutdatedSurvivorDelaysARangeErasureOnlyBriefly) {
+  ASSERT_NO_FATAL_FAILURE(LeaveOutdatedSurvivor());
+  Duration max_latency{};
+  for (int count = 0; count < 16; ++count) {
+    const TimePoint start_time = world_.Now();
+    const Status status = AddClientOf(source_nodes_[2]).EraseRange({"x", "zz"});
+    ASSERT_TRUE(status.ok() || status.code() == StatusCode::kUnavailable) << status.ToString();
+    max_latency = std::max(max_latency, world_.Now() - start_time);
+  }
+  EXPECT_KNOWN_BUG("range-erasure-ignores-owner-check", max_latency < 2s) << max_latency / 1ms;
 }
 
 TEST_F(MovedRangeWriteTest, SurvivorOfAPreparedTargetForwardsToTheSource) {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 // Marks an expected failure. `condition` states the correct behaviour, which the bug `name` of
-// docs/known-issues.md violates. The test fails once it holds, so that a fix removes the mark.
+// the README violates. The test fails once it holds, so that a fix removes the mark.
 #define EXPECT_KNOWN_BUG(name, condition) \
   EXPECT_FALSE(condition) << "the known bug " << (name) << " did not occur; expect the condition"
 
