@@ -420,6 +420,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [header-heuristics-misjudge-rows](bugs/header-heuristics-misjudge-rows.md): The new header checks refused valid rows, and skipped some above the header.
 - [header-line-break](bugs/header-line-break.md): A CSV header with a line break in a cell was refused.
 - [healthy-while-disks-full](bugs/healthy-while-disks-full.md): `status` and the dashboard showed no problem while full disks refused writes.
+- [held-insert-recreates-erased-key](bugs/held-insert-recreates-erased-key.md): An insert that a handoff had held recreated an erased key.
 - [hot-route-recovers-late](bugs/hot-route-recovers-late.md): A hot route's inserts still took over 250 ms in the fourth second after a failure.
 - [http-batch-timeout-multiplied](bugs/http-batch-timeout-multiplied.md): An HTTP batch went on after a slice had timed out, and could reorder a key.
 - [http-continued-read-as-false](bugs/http-continued-read-as-false.md): `continued=True` was read as false.
@@ -507,6 +508,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [local-start-joins-other-cluster](bugs/local-start-joins-other-cluster.md): A failed `local start` joined the cluster that held its ports.
 - [local-stop-counts-logs](bugs/local-stop-counts-logs.md): `local stop` left nodes running if a log file had been deleted.
 - [logged-retention-overrides-later](bugs/logged-retention-overrides-later.md): A change that only the logs had overrode a later, acknowledged retention.
+- [long-timeout-sends-inserts-twice](bugs/long-timeout-sends-inserts-twice.md): With a timeout of four minutes or more, every insert after an erasure was sent twice.
 - [longer-retention-refused-in-outage](bugs/longer-retention-refused-in-outage.md): While a range was unavailable, a longer retention was refused.
 - [lost-founder-leaves-stuck-group](bugs/lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
 - [lost-interval-hides-erasure](bugs/lost-interval-hides-erasure.md): A backup chain missed an erasure that followed a repair (fixed).

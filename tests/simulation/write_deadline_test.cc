@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "protocol/client.pb.h"
 #include "protocol/frame.h"
 #include "simulation/harness/sim_cluster.h"
@@ -225,6 +227,50 @@ TEST_F(WriteDeadlineTest, LateFirstInsertRecreatesNoErasedKeyAtAnyLaterOwnerOrTi
     world_.RunFor(20s);
     expect_refusal("restart");
   }
+}
+
+// The target's log has the insert, which it holds, then the handoff's decision, then the erasure.
+TEST_F(WriteDeadlineTest, LateInsertThatAHandoffHoldsRecreatesNoErasedKey) {
+  for (int count = 0; count < 3; ++count) cluster_.AddNode();
+  world_.RunFor(60s);
+  wire::WriteRequest erasure = CaptureRequest([&] { return late_client_.Erase(kKey); });
+  erasure.clear_deadline_mode();
+  erasure.clear_clock_id();
+  late_client_.Restart();
+  const wire::WriteRequest insert =
+      CaptureRequest([&] { return late_client_.Insert(kKey, "old"); });
+  GroupRoute target;  // A member of the source would pass the insert to that group.
+  for (const auto& [group, route] : cluster_.node(0)->context().membership.groups()) {
+    if (std::ranges::count(GetOwnerRoute().members, route.leader, &Peer::id) == 0) target = route;
+  }
+  SimulatedMachine& leader = cluster_.machine(cluster_.FindNodeIndex(target.leader).value());
+  const auto send_request = [&](wire::WriteRequest request) {
+    request.mutable_header()->clear_epoch();
+    world_.ScheduleAction(0s, [&, request] {
+      transport_->Call({NodeId{}, leader.address()}, MessageType::kWrite, request, {}, 5s,
+                       [](const Result<Incoming>&) {});
+    });
+  };
+  bool is_prepared = false;
+  world_.SetProbeHook([&](SimulatedMachine& machine, std::string_view name) {
+    if (&machine != &leader) return;
+    if (name == "handoff.prepare_applied" && !std::exchange(is_prepared, true))
+      send_request(insert);
+    if (name == "handoff.decision_proposed" && is_prepared) send_request(erasure);
+  });
+  ASSERT_TRUE(cluster_.MoveBucket(kKey, target).ok());
+  world_.RunFor(1s);
+  world_.SetProbeHook(nullptr);
+  ASSERT_GT(world_.GetProbeCount("handoff.write_held"), 0);
+  EXPECT_EQ(client_.Get(kKey).value_or("absent"), "absent");
+}
+
+TEST_F(WriteDeadlineTest, InsertWithALongTimeoutKeepsItsClockSample) {
+  ASSERT_TRUE(late_client_.Erase(kKey).ok());
+  SimClient& inserter = cluster_.AddClient({.timeout = 10min});
+  const std::uint64_t initial_count = CountClockFetches();
+  for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(inserter.Insert(key, "value").ok());
+  EXPECT_EQ(CountClockFetches(), initial_count + 1);
 }
 
 TEST_F(WriteDeadlineTest, InsertFetchesTheClockOnlyForAWhileAfterAnErasure) {

@@ -29,6 +29,7 @@ struct PendingWrite {
   bool has_expired_keys = false;
   bool reports_clock = false;
   bool is_deadline_refused = false;
+  bool is_barred_by_erasure = false;  // It has no deadline, and needs one after an erasure.
   bool has_only_unpacked_blocks = false;
   BootTime expiry_time = BootTime::max();  // See DeadlineClock::GetExpiryTime.
   std::optional<TimePoint> held_since;

@@ -69,11 +69,10 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
   write.codes.resize(request.mutations_size());
   write.reports_clock = request.deadline_mode() != wire::WriteRequest::DEADLINE_NONE;
   write.expiry_time = deadline_clock_.GetExpiryTime(request);
-  if (write.expiry_time == BootTime::max() &&
-      request.deadline_mode() == wire::WriteRequest::DEADLINE_REQUIRED_AFTER_ERASURE &&
-      HasRecentErasure()) {
-    write.expiry_time = BootTime::min();
-  }
+  write.is_barred_by_erasure =
+      write.expiry_time == BootTime::max() &&
+      request.deadline_mode() == wire::WriteRequest::DEADLINE_REQUIRED_AFTER_ERASURE;
+  if (write.is_barred_by_erasure && HasRecentErasure()) write.expiry_time = BootTime::min();
   if (RefuseIfExpired(write)) {
     write.is_deadline_refused = true;
     return SendReply(write);
@@ -390,6 +389,11 @@ void WriteQueue::ReviewHeldWrites() {
 
 void WriteQueue::ReviewHeldWrite(HeldWrite held) {
   if (RefuseIfExpired(held.write)) return SendReply(held.write);
+  // It would now be proposed behind that erasure. Its client repeats it, if it still waits.
+  if (held.write.is_barred_by_erasure && HasRecentErasure()) {
+    held.write.DecideRemaining(GetMutationStatus(MutationOutcome::kHeld));
+    return SendReply(held.write);
+  }
   const std::string mutations = std::exchange(held.mutations, {});
   format::ByteReader reader(mutations);
   bool is_any_allowed = false;

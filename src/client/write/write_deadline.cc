@@ -26,7 +26,8 @@ void SetWriteDeadline(std::span<WritePart> parts, const ClockSample& group_sampl
   request.set_deadline_mode(is_required ? wire::WriteRequest::DEADLINE_REQUIRED
                                         : wire::WriteRequest::DEADLINE_REQUIRED_AFTER_ERASURE);
   if (sample.clock_id == 0) return;
-  const std::chrono::milliseconds timeout(request.header().timeout_ms());
+  const Duration timeout = std::min<Duration>(
+      std::chrono::milliseconds(request.header().timeout_ms()), kMaxAttemptLifetime);
   if (!is_required && sample.EstimateRemainingTime(expiry_time, now) < timeout / 2) return;
   request.set_clock_id(sample.clock_id);
   request.set_deadline_us(sample.ConvertTime(expiry_time));
