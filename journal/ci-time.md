@@ -126,6 +126,11 @@ No stage has a time limit. Of CTest's tests one has, 300 s, and it takes 2 s in 
 The five timed stages ran in series, and each held 12 CPUs, of which pytest used four. Now pytest has one worker for each of its 12 CPUs, and one other timed stage runs beside it on six.
 With nine workers on nine CPUs, at a load average of about 90, its 824 tests took 7:45, and the two that failed did so for faults in the product. Each stage is killed after 45 minutes on 32 CPUs, or proportionally later on fewer.
 
+One run of fddc313d, from a fresh clone with an empty compiler cache on 32 EPYC cores, took **18:45** and 457 CPU-minutes; other tests used six of the cores for its first six minutes. pytest took 5:49.
+ASan is the largest part, with 69 CPU-minutes to build and 122 to run. The earlier scheduler was not timed on this machine, so its share of the gain against 34 minutes is unknown.
+
+The planted bug `gather_drops_deduplication` is the fragile one. After changes of timing, its first failing seed was 1637, and that search took 31 CPU-minutes.
+
 Running the untimed stages with `SCHED_IDLE` on the reserved CPUs was considered and not built: a starved process that holds a file system lock could stall a timed test's syncs.
 
 ## The real server under sanitizers
