@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime, timezone
@@ -31,7 +32,7 @@ def format_time(minute):
 
 def insert_history(rpstore, cluster, routes, minute_count, make_value):
     times = [format_time(minute) for minute in range(minute_count)]
-    keys = [f"{route}/{time}/P" for route in routes for time in times]
+    keys = [f"{route}/{key_time}/P" for route in routes for key_time in times]
     with rpstore.Client(cluster.seeds, timeout=120) as client:
         for start in range(0, len(keys), 1000):
             assert not any(client.write(rpstore.Mutation.insert(key, make_value())
@@ -80,10 +81,15 @@ def test_route_interval_releases_the_records_that_it_skips(rpstore, cluster, tmp
 def test_new_writer_fetches_few_index_bytes(rpstore, start_cluster):
     cluster = start_cluster(http=True, init_options=INIT_OPTIONS)
     create_many_buckets(rpstore, cluster, ROUTES)
-    with rpstore.Client(cluster.seeds, timeout=60) as client:
-        for route in ROUTES[::1000]:
-            insert_at_tail(rpstore, client, route)
-        wire_bytes = client.get_stats()["wire_bytes"]
+    # Right after the splits, the index that a node serves may still be small.
+    for _ in range(20):
+        with rpstore.Client(cluster.seeds, timeout=60) as client:
+            for route in ROUTES[::1000]:
+                insert_at_tail(rpstore, client, route)
+            time.sleep(1)  # The fetches that the inserts began may still be running.
+            wire_bytes = client.get_stats()["wire_bytes"]
+        if wire_bytes >= 30_000:
+            break
     # The descriptors of 20 buckets have about 3 KB.
     with known_bug("new-writer-downloads-index"):
         assert wire_bytes < 30_000
