@@ -16,6 +16,7 @@ std::string_view GetMessageTypeLabel(MessageType type) {
       {MessageType::kAdjustImage, "pushed_iam"},
       {MessageType::kFetchRoutes, "route_table"},
       {MessageType::kFetchSection, "section"},
+      {MessageType::kFetchSummary, "section"},
       {MessageType::kGossip, "gossip"},
       {MessageType::kGroupBatch, "replication"},
       {MessageType::kReadSnapshot, "snapshot"},
@@ -25,6 +26,8 @@ std::string_view GetMessageTypeLabel(MessageType type) {
       {MessageType::kHandOverPage, "index"},
       {MessageType::kFetchPage, "index"},
       {MessageType::kFetchPackedPage, "index"},
+      {MessageType::kCopySummary, "index"},
+      {MessageType::kInvalidateSummary, "index"},
       {MessageType::kRenewLease, "lease"},
       {MessageType::kRelayWrites, "relayed_writes"},
   };

@@ -23,6 +23,7 @@ enum class MessageType : std::uint8_t {
   kAdjustImage = 12,
   kFetchRoutes = 13,
   kFetchSection = 14,
+  kFetchSummary = 15,
 
   // 16-31: membership.
   kGossip = 16,
@@ -46,6 +47,8 @@ enum class MessageType : std::uint8_t {
   kHandOverPage = 66,
   kFetchPage = 67,
   kFetchPackedPage = 68,
+  kCopySummary = 69,
+  kInvalidateSummary = 70,
 
   // 80-95: server, group lifecycle and placement.
   kDecideCluster = 80,
@@ -85,6 +88,7 @@ constexpr Permission GetRequiredPermission(MessageType type) {
     case MessageType::kLocate:
     case MessageType::kFetchRoutes:
     case MessageType::kFetchSection:
+    case MessageType::kFetchSummary:
     case MessageType::kInspect:  // The admin service requires kRead, except to find the nodes.
       return Permission::kLocate;
     case MessageType::kScan:
