@@ -79,11 +79,11 @@ class AssembledNode : public Node {
                                                             : options_.advertise_address};
     self.id = data_directory_.node_id();
 
-    transport_ = Transport::Create(runtime_, {.self = self.id,
-                                              .supported_version = options_.supported_version,
-                                              .get_required_version = [this](NodeId node) {
-                                                return GetRequiredVersion(node);
-                                              }});
+    transport_ = Transport::Create(
+        runtime_, {.self = self.id,
+                   .supported_version = options_.supported_version,
+                   .get_required_version = [this](NodeId node) { return GetRequiredVersion(node); },
+                   .metrics = &metrics_});
     RP_RETURN_IF_ERROR(AssignResult(
         Membership::Start(runtime_, *transport_, metrics_, MakeMembershipOptions(self)),
         membership_));

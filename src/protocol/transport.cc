@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/logger.h"
+#include "base/metrics.h"
 #include "base/prefetch.h"
 #include "protocol/channel_pool.h"
 #include "protocol/dropped_connections.h"
@@ -53,6 +54,15 @@ TrafficClass GetTrafficClass(const Channel& channel, const Frame& frame) {
 bool IsMeasured(const Channel& channel, MessageType type) {
   return channel.peer_id == NodeId{} && !channel.outbound && type != MessageType::kInspect &&
          type != MessageType::kAdminister && type != MessageType::kPing;
+}
+
+void RecordHandlerDuration(Metrics& metrics, MessageType type, Duration duration) {
+  if (duration < std::chrono::milliseconds(1)) return;
+  metrics
+      .GetLatencyHistogram("slow_handler_seconds",
+                           "Handlers of messages that held the event loop for 1 ms or more.",
+                           {{"type", std::string(GetMessageTypeLabel(type))}})
+      .Observe(std::chrono::duration<double>(duration).count());
 }
 
 class PooledTransport final : public Transport {
@@ -647,9 +657,14 @@ class PooledTransport final : public Transport {
                                    ToInteger(header.type)));
     }
     current_channel_id_ = channel.id;
+    Metrics* const metrics = options_.metrics;  // The handler may destroy the transport.
+    const Runtime& runtime = runtime_;
+    const TimePoint start_time = runtime.Now();
     handler->second({channel.peer_id, token, std::move(frame.body), std::move(frame.attachment),
                      header.cluster_id, role, runtime_.network().GetArrivalTime(),
                      runtime_.network().GetArrivalUncertainty()});
+    if (metrics != nullptr)
+      RecordHandlerDuration(*metrics, header.type, runtime.Now() - start_time);
   }
 
   Runtime& runtime_;

@@ -17,6 +17,7 @@
 
 namespace rpstore {
 
+class Metrics;
 struct BusyClient;
 
 using MessageBody = google::protobuf::MessageLite;
@@ -74,6 +75,7 @@ struct TransportOptions {
   // If set, a node of an earlier release is refused unless it supports the version that this
   // returns for its id.
   std::function<ClusterVersion(NodeId)> get_required_version;
+  Metrics* metrics = nullptr;  // If set, receives the durations of slow handlers.
 };
 
 struct TransportStats {

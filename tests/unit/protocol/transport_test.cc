@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "base/metrics.h"
 #include "protocol/client.pb.h"
 #include "protocol/frame.h"
 #include "simulated_runtime/recording_endpoint.h"
@@ -408,6 +409,23 @@ TEST_F(TransportTest, InboundLimitEvictsClientsButNotNodes) {
   EXPECT_THAT(GetCallStatus(client_), HasSubstr("limit of 1 connections"));
   EXPECT_EQ(server_->GetStats().open_connections, 1);
   EXPECT_TRUE(disconnected_nodes_.empty());
+}
+
+TEST_F(TransportTest, OnlySlowHandlersAreRecordedByMessageType) {
+  Metrics metrics;
+  StartServer({.self = kServerId, .metrics = &metrics});
+  const auto& slow_writes =
+      metrics.GetLatencyHistogram("slow_handler_seconds", "", {{"type", "write"}});
+  EXPECT_EQ(GetCallStatus(client_), "ok");
+  EXPECT_EQ(slow_writes.Collect().histogram.sample_count, 0);
+
+  server_->SetHandler(MessageType::kWrite, [this](const Incoming& request) {
+    server_machine_.JumpClocksForward(milliseconds(30));
+    server_->Reply(request.reply_token, MakeBody(""), {});
+  });
+  EXPECT_EQ(GetCallStatus(client_), "ok");
+  EXPECT_EQ(slow_writes.Collect().histogram.sample_count, 1);
+  EXPECT_DOUBLE_EQ(slow_writes.Collect().histogram.sample_sum, 0.03);
 }
 
 TEST_F(TransportTest, OutboundLimitClosesIdleConnections) {
