@@ -12,10 +12,17 @@ constexpr Duration kBusyRoundInterval = std::chrono::milliseconds(250);
 constexpr double kBusyWritesPerSecond = 100;
 constexpr Duration kPingRetryDelay = 2 * ControllerContext::kCallTimeout;
 
+struct TransferReasonText {
+  std::string_view label;
+  std::string_view explanation;
+};
+
 // Indexed by TransferReason.
-constexpr std::array<std::string_view, 4> kTransferReasons = {
-    "this node is not active or has disk pressure", "this node is congested",
-    "this node has become slower", "that node leads at least two groups fewer"};
+constexpr std::array<TransferReasonText, 4> kTransferReasons = {
+    {{"ineligible", "this node is not active or has disk pressure"},
+     {"congestion", "this node is congested"},
+     {"slowdown", "this node has become slower"},
+     {"leader_count", "that node leads at least two groups fewer"}}};
 
 }  // namespace
 
@@ -107,9 +114,10 @@ void Balancer::StartTransfer(const placement::LeaderTransfer& transfer) {
         Replica* replica = context_.groups.FindReplica(transfer.group);
         if (replica == nullptr || !replica->IsLeader() || replica->GetStatus().changing_members)
           return;
+        const TransferReasonText& text = kTransferReasons.at(ToInteger(transfer.reason));
+        context_.CountTransfer(text.label);
         spdlog::info("transferring the leadership of group {:016x} to node {:016x}, because {}",
-                     ToInteger(transfer.group), ToInteger(transfer.target),
-                     kTransferReasons.at(ToInteger(transfer.reason)));
+                     ToInteger(transfer.group), ToInteger(transfer.target), text.explanation);
         if (placement::IsForCongestion(transfer.reason)) {
           context_.leadership_shed_time = context_.runtime.Now();
         }

@@ -63,6 +63,14 @@ bool ControllerContext::LacksLease(NodeId node) const {
   return entry != membership.nodes().end() && entry->second.load.lacks_lease;
 }
 
+void ControllerContext::CountTransfer(std::string_view reason) const {
+  metrics
+      .GetCounter("placement_leadership_transfers_total",
+                  "Transfers of a leadership that this node started.",
+                  {{"reason", std::string(reason)}})
+      .Increment();
+}
+
 void ControllerContext::CallForStatus(const Peer& peer, MessageType type,
                                       const MessageBody& request, Callback<Status> done) {
   transport.Call(peer, type, request, {}, kCallTimeout,

@@ -32,6 +32,9 @@ class ControllerContext : public NodeContext {
   bool LacksLease(NodeId node) const;
   bool IsDraining(NodeId node) const { return membership.GetNodeMode(node) == NodeMode::kDraining; }
 
+  // Counts a transfer of a leadership that this node starts.
+  void CountTransfer(std::string_view reason) const;
+
   // Makes a call whose reply has no content.
   void CallForStatus(const Peer& peer, MessageType type, const MessageBody& request,
                      Callback<Status> done);

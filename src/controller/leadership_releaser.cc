@@ -37,6 +37,7 @@ void LeadershipReleaser::ReleaseLeadershipsWithoutLease() {
     }
     if (successors.empty()) continue;
     context_.runtime.HitProbe("lease.leadership_released");
+    context_.CountTransfer("lease");
     replica->TransferLeadership(successors[context_.runtime.random()() % successors.size()]);
   }
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -27,6 +28,9 @@ constexpr Duration kIdleBalancingInterval = 5s;
 constexpr Duration kWarningInterval = 30s;
 // A node that refused a replica ranks last for this long.
 constexpr Duration kRefusalLifetime = 10s;
+// Indexed by ReplaceReason.
+constexpr std::array kReplaceReasonLabels = {"failure", "drain", "stall", "disk_pressure",
+                                             "balance"};
 
 bool IsNodeDown(const Membership& membership, NodeId node) {
   const auto entry = membership.nodes().find(node);
@@ -74,7 +78,7 @@ MemberManager::MemberManager(ControllerContext& context)
         if (context_.groups.ListStalledLearners().contains(FromWire(request.replacement()).id))
           return;
         ReplaceMember(GroupId{request.group()}, request.route_version(), incoming.sender,
-                      FromWire(request.replacement()), &Replica::ReplaceHealthyMember);
+                      FromWire(request.replacement()), ReplaceReason::kBalance);
       });
   context_.SetHandler<wire::NominationRequest>(
       MessageType::kNominateReplica, [this](const auto& request, const Incoming& incoming) {
@@ -108,11 +112,13 @@ void MemberManager::RunRound() {
     if (status.changing_members) {
       ++rebuild_count;
     } else if (const NodeId leaving = FindMemberToReplace(status); leaving != NodeId{}) {
-      repairs.push_back({replica->GetRoute(), leaving});
+      repairs.push_back(
+          {replica->GetRoute(), leaving,
+           context_.IsDraining(leaving) ? ReplaceReason::kDrain : ReplaceReason::kFailure});
     } else if (const NodeId stalled = FindStalledMember(status); stalled != NodeId{}) {
-      repairs.push_back({replica->GetRoute(), stalled, /*is_stalled=*/true});
+      repairs.push_back({replica->GetRoute(), stalled, ReplaceReason::kStall});
     } else if (const NodeId pressured = FindMemberWithDiskPressure(status); pressured != NodeId{}) {
-      evacuations.push_back({replica->GetRoute(), pressured});
+      evacuations.push_back({replica->GetRoute(), pressured, ReplaceReason::kDiskPressure});
     }
   }
   std::shuffle(repairs.begin(), repairs.end(), context_.runtime.random());
@@ -297,18 +303,20 @@ void MemberManager::StartRepair(const Repair& repair, DiskPressure max_pressure)
       FindReplacement(repair, is_surplus, requires_headroom);
   if (!replacement) return;
   const NodeLoad& load = context_.membership.nodes().at(replacement->peer.id).load;
-  if (load.disk_pressure > max_pressure || (repair.is_stalled && load.has_disk_fault)) return;
+  if (load.disk_pressure > max_pressure ||
+      (repair.reason == ReplaceReason::kStall && load.has_disk_fault))
+    return;
   // In a mass drain, surplus groups would otherwise take every membership that the remaining nodes
   // have, and no retained group could move there to receive their buckets.
   const bool is_optional = is_surplus && !IsNodeDown(context_.membership, repair.leaving);
   const DiskPressure max_resulting_pressure =
       requires_headroom ? DiskPressure::kNone : std::max(max_pressure, DiskPressure::kHigh);
-  OfferReplica(
-      route.group, replacement->peer, replacement->membership_limit / (is_optional ? 2 : 1),
-      max_resulting_pressure, [this, repair, replacement] {
-        ReplaceMember(repair.route.group, repair.route.version, repair.leaving, replacement->peer,
-                      repair.is_stalled ? &Replica::ReplaceStalledMember : &Replica::ReplaceMember);
-      });
+  OfferReplica(route.group, replacement->peer,
+               replacement->membership_limit / (is_optional ? 2 : 1), max_resulting_pressure,
+               [this, repair, replacement] {
+                 ReplaceMember(repair.route.group, repair.route.version, repair.leaving,
+                               replacement->peer, repair.reason);
+               });
 }
 
 void MemberManager::LeaveOneGroup() {
@@ -439,7 +447,7 @@ void MemberManager::RenewDiskReservations() {
 }
 
 void MemberManager::ReplaceMember(GroupId group, std::uint64_t route_version, NodeId leaving,
-                                  const Peer& replacement, ReplaceMethod replace) {
+                                  const Peer& replacement, ReplaceReason reason) {
   Replica* replica = context_.groups.FindReplica(group);
   if (replica == nullptr || !replica->IsLeader() || replica->GetRoute().version != route_version) {
     return;
@@ -449,8 +457,16 @@ void MemberManager::ReplaceMember(GroupId group, std::uint64_t route_version, No
   const bool needs_lease = std::ranges::none_of(replica->GetRoute().members, is_draining) ||
                            !context_.lease.CountsNode(replacement.id);
   if (needs_lease && !context_.lease.CheckMoveTarget(replacement.id).ok()) return;
-  const Status status = (replica->*replace)(leaving, replacement);
-  if (status.ok()) context_.runtime.HitProbe("lifecycle.replacement_started");
+  const auto replace = reason == ReplaceReason::kBalance ? &Replica::ReplaceHealthyMember
+                       : reason == ReplaceReason::kStall ? &Replica::ReplaceStalledMember
+                                                         : &Replica::ReplaceMember;
+  if (!(replica->*replace)(leaving, replacement).ok()) return;
+  context_.runtime.HitProbe("lifecycle.replacement_started");
+  context_.metrics
+      .GetCounter("placement_member_replacements_total",
+                  "Replacements of a group's member that this node started.",
+                  {{"reason", kReplaceReasonLabels.at(ToInteger(reason))}})
+      .Increment();
 }
 
 }  // namespace rpstore

@@ -21,13 +21,12 @@ class MemberManager {
   void RunRound();
 
  private:
-  // Replica::ReplaceMember or one of its variants.
-  using ReplaceMethod = Status (Replica::*)(NodeId, const Peer&);
+  enum class ReplaceReason : std::uint8_t { kFailure, kDrain, kStall, kDiskPressure, kBalance };
 
   struct Repair {
     GroupRoute route;
     NodeId leaving{};
-    bool is_stalled = false;  // See Replica::ReplaceStalledMember.
+    ReplaceReason reason = ReplaceReason::kFailure;
   };
 
   struct Replacement {
@@ -64,7 +63,7 @@ class MemberManager {
   void RenewDiskReservations();
   // Does nothing if the group's members are no longer those of `route_version`.
   void ReplaceMember(GroupId group, std::uint64_t route_version, NodeId leaving,
-                     const Peer& replacement, ReplaceMethod replace);
+                     const Peer& replacement, ReplaceReason reason);
 
   ControllerContext& context_;
   std::set<GroupId> offering_groups_;

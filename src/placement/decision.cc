@@ -25,6 +25,8 @@ constexpr std::chrono::duration<double> kSustainedLoadTimeConstant = 5s;
 constexpr Duration kMinBackoff = 250ms;
 constexpr std::size_t kMaxBackoffExponent = 4;
 constexpr double kLoadRiseFactor = 1.1;
+// A smaller rise of the busy fraction per unit of load also occurs on equal machines.
+constexpr double kMinSlowdownFactor = 2;
 constexpr std::size_t kSampledTargetCount = 48;
 // A group fills its subtree within this time or not at all, and starts no other division meanwhile.
 constexpr Duration kDivisionLifetime = 20s;
@@ -264,14 +266,20 @@ void RecordChanges(const NodeSnapshot& node, NodeHistory& history) {
 void RecordSustainedLoad(const NodeSnapshot& node, NodeHistory& history) {
   const Duration elapsed = node.now - std::exchange(history.sustained_load_time, node.now);
   if (node.model.GetCongestionSeconds(node.self) > 0) return;
-  history.sustained_load = std::lerp(node.model.GetCountedLoad(node.self), history.sustained_load,
-                                     std::exp(-elapsed / kSustainedLoadTimeConstant));
+  const double weight = std::exp(-elapsed / kSustainedLoadTimeConstant);
+  history.sustained_load =
+      std::lerp(node.model.GetCountedLoad(node.self), history.sustained_load, weight);
+  history.sustained_utilization =
+      std::lerp(node.model.GetUtilization(node.self), history.sustained_utilization, weight);
 }
 
-// A node that a rising load has saturated would saturate its successor too.
+// A node that a rising load has saturated would saturate its successor too. So would a closed loop,
+// which keeps the load constant and the node always close to saturation.
 bool HasLostCapacity(const NodeSnapshot& node, const NodeHistory& history) {
-  return node.model.IsSaturated(node.self) &&
-         node.model.GetCountedLoad(node.self) < kLoadRiseFactor * history.sustained_load;
+  const double load = node.model.GetCountedLoad(node.self);
+  return node.model.IsSaturated(node.self) && load < kLoadRiseFactor * history.sustained_load &&
+         node.model.GetUtilization(node.self) * history.sustained_load >
+             kMinSlowdownFactor * history.sustained_utilization * load;
 }
 
 std::vector<LeaderTransfer> DecideTransfers(const NodeSnapshot& node, NodeHistory& history,

@@ -61,8 +61,10 @@ struct NodeHistory {
   std::map<GroupId, GroupHistory> groups;
   TimePoint next_transfer_time;
   bool is_imbalanced = false;  // Whether a transfer was a gain when they were last considered.
-  // The moving average of the node's counted load while it was not congested, and its last update.
+  // The moving averages of the node's counted load and busy fraction while it was not congested,
+  // and their last update.
   double sustained_load = 0;
+  double sustained_utilization = 0;
   TimePoint sustained_load_time;
 };
 

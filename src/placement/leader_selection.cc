@@ -66,6 +66,10 @@ std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topolog
     if (!IsReliableSuccessor(nodes.at(node).load, reason)) return false;
     // By counted load, a slow machine would keep a group that is most of its work.
     if (reason == TransferReason::kSlowdown && !model.IsBusy(node)) return true;
+    if (IsForCongestion(reason) && model.IsBusy(node) &&
+        model.GetUtilization(node) > kMaxTargetUtilizationFraction * model.GetUtilization(leader)) {
+      return false;
+    }
     return get_load(node) + kLoadPerLeadership + moved_load <
            kMaxSuccessorLoadFraction * get_load(leader);
   };

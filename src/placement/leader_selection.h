@@ -15,7 +15,7 @@ inline constexpr Duration kLeadershipHoldOffTime = std::chrono::minutes(2);
 enum class TransferReason : std::uint8_t {
   kIneligible,  // See MayLead.
   kCongestion,
-  kSlowdown,     // The leader is saturated by less load than it has recently sustained.
+  kSlowdown,     // The leader is saturated by a load that it has recently sustained with slack.
   kLeaderCount,  // The target leads at least two groups fewer.
 };
 

@@ -20,6 +20,9 @@ inline constexpr double kLoadPerSentByte = 1.0 / (8 << 10);
 inline constexpr double kLeaderReadShare = 0.5;
 // A node that is this busy has no slack for a burst or for the failure of another.
 inline constexpr double kMaxUtilization = 0.7;
+// A busy node takes load only if its busy fraction is below this fraction of the source's. A
+// saturated node completes few requests, so by load alone the slowest looks like the best target.
+inline constexpr double kMaxTargetUtilizationFraction = 0.85;
 // A smaller excess over the mean load or utilization is noise.
 inline constexpr double kOverloadMargin = 0.1;
 // A smaller load is not worth a handoff.

@@ -15,7 +15,6 @@ constexpr std::size_t kOffersPerMove = 3;
 // A target must stay below these fractions of the source, so that noise cannot move a range back.
 constexpr double kMaxTargetLoadFraction = 0.93;
 constexpr double kMaxTargetDataFraction = 0.9;
-constexpr double kMaxTargetUtilizationFraction = 0.85;
 // A move must remove this fraction of some node's load above the mean. Otherwise the node of an
 // indivisible hot tail would give away everything else for no noticeable gain.
 constexpr double kMinRemovedExcessFraction = 0.02;
@@ -220,8 +219,6 @@ bool ShouldAcceptOffer(const LoadModel& model, const RangeOffer& offer, const Gr
   };
   const LoadChanges changes = ComputeLoadChanges(offer.source, target.route, offer.rates);
   const bool has_spare_load = FindResultingLoad(model, changes) < offer.max_node_load;
-  // A saturated node completes few requests, so by load alone the slowest looks like the best
-  // target.
   const bool is_less_busy = std::ranges::none_of(changes, [&](const LoadChange& change) {
     return change.load > 0 && model.IsBusy(change.node) &&
            model.GetUtilization(change.node) >

@@ -162,6 +162,7 @@ TEST_F(DecisionTest, LastingCongestionMovesALeadershipToAFollowerThatHasShedNone
   cluster_.GetNode(2).load.has_shed_leadership = true;
   cluster_.GetNode(3).load.longest_stall_ms = 400;
   cluster_.GetNode(3).load.congestion_seconds = 1;
+  cluster_.GetNode(3).load.busy_percent = 75;
   const LeaderTransfer transfer = WaitForActions().transfers.at(0);
   EXPECT_EQ(transfer.group, loaded_group);
   EXPECT_EQ(transfer.target, NodeId{3});
@@ -201,6 +202,23 @@ TEST_F(SaturatedLeaderTest, LostCapacityMovesTheLeadershipAtOnceDespiteAMove) {
 TEST_F(SaturatedLeaderTest, RisingLoadKeepsTheLeadership) {
   SaturateLeader(14'000);
   EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+}
+
+TEST_F(SaturatedLeaderTest, ClosedLoopThatKeptTheLeaderBusyKeepsTheLeadership) {
+  cluster_.GetNode(1).load.busy_percent = 85;
+  EXPECT_THAT(WaitForActions(20s).transfers, IsEmpty());
+  SaturateLeader(11'500);
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+}
+
+TEST_F(SaturatedLeaderTest, EquallyBusyFollowersTakeNoLeadership) {
+  for (const std::uint64_t node : {2, 3}) cluster_.GetNode(node).load.busy_percent = 90;
+  AddLeaderWrites(1, 20'000);
+  EXPECT_THAT(WaitForActions(20s).transfers, IsEmpty());
+  SaturateLeader(30'000);
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+  cluster_.GetNode(3).load.busy_percent = 80;
+  EXPECT_THAT(WaitForActions(1s).transfers, ElementsAre(Field(&LeaderTransfer::target, NodeId{3})));
 }
 
 TEST(StallAllowanceTest, CoversTwiceTheStallOfATenthOfTheNodesUpToALimit) {
