@@ -1,11 +1,20 @@
-# route-interval-transfers-history: A scan of the last minute of all routes transfers their history (open)
+# route-interval-transfers-history: A scan of the last minute of all routes transferred their history
 
 **Found by** an independent model-run test of 0.7.0.
 
-**Symptom.** The last minute of 1,000 routes, 6,500 records, transferred 240 MB as an interval and 9 MB as a list. Each route costs its size, up to about 400 KB.
+**Symptom.** The last minute of 1,000 routes, 6,500 records, transferred 240 MB as an interval and 9 MB as a list. Each route cost its size, up to about 400 KB.
 
-**Cause.** Only the client has the time bounds, and it skips other times only in segments that start inside a route. Servers send every block in between.
+**Cause.** Only the client had the time bounds, and it skipped other times only in segments that start inside a route. Servers sent every block in between.
 
-**Fix.** No fix was tried yet. The finder proposes to send the bounds, so that a server omits the blocks of one route that lie outside them.
+**Fix.** The request carries the times. A node skips the tables whose key times lie outside them, and the blocks within one route that do. That is safe because the filter depends on the key alone: a skipped block
+hides no version of a selected key. A block that spans two routes may hold any time, so it is read. If the blocks' bounds suggest that under half of the rest matches, the node sends only the matches. The scan above now transfers 0.4 MB.
 
-**Test.** `test_route_interval_transfers_only_its_time_range` is the expected failure.
+The field is a hint, and the client filters every piece itself. So it needs no cluster version, and a node of 0.7.0 gives the right answer at the old cost.
+
+**Not built.** Omitting blocks alone, as the finder proposed, would still send one block of each route and run, and everything if routes are smaller than a block. Deciding after the decoding would make a node decode every block of a scan
+whose `since` excludes little.
+
+**Cost.** A node now decodes the blocks that the client did, on its query workers unless they are under 128 KiB.
+
+**Test.** `test_route_interval_transfers_only_its_time_range` has the bytes. `StoreModelTest.MatchesModelWithTimeFilters` and `RouteSelectionTest` compare the answers with a `std::map`, the latter with limits, reverse order,
+resumed streams, hedges, hash slots, erasures, shards and keys without a time.

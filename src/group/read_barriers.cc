@@ -29,14 +29,13 @@ bool IsSuspected(const raft::Progress* follower) {
                                  follower->ticks_since_reply > kResendTicks);
 }
 
-void MergeExcessRanges(std::vector<KeyRange>& ranges) {
-  if (ranges.size() <= kMaxRangesPerBarrier) return;
+KeyRange ComputeHull(std::span<const KeyRange> ranges) {
   KeyRange hull = ranges.front();
   for (const KeyRange& range : ranges) {
     if (range.low < hull.low) hull.low = range.low;
     if (range.high > hull.high) hull.high = range.high;
   }
-  ranges = {std::move(hull)};
+  return hull;
 }
 
 }  // namespace
@@ -59,7 +58,7 @@ ReadBarriers::ReadBarriers(HostContext& context, GroupId group, raft::Raft& raft
 void ReadBarriers::Start(std::vector<KeyRange> ranges, const BarrierOptions& options,
                          Callback<Status> done) {
   if (pending_.size() >= kMaxPendingBarriers) return refused_.push_back(std::move(done));
-  MergeExcessRanges(ranges);
+  if (ranges.size() > kMaxRangesPerBarrier) ranges = {ComputeHull(ranges)};
   Register({.ranges = std::move(ranges),
             .start_time = context_.runtime.Now(),
             .timeout = options.timeout,
@@ -108,6 +107,11 @@ LogPosition ReadBarriers::FindRequiredPosition(std::span<const KeyRange> ranges,
                                                LogIndex floor) const {
   const raft::Log& log = raft_.log();
   if (!log.Contains(last)) return last;
+  KeyRange hull;
+  if (ranges.size() > kMaxRangesPerBarrier) {
+    hull = ComputeHull(ranges);
+    ranges = {&hull, 1};
+  }
   floor = std::max(floor, log.compaction_point().index);
   LogIndex index = last.index;
   for (std::size_t inspected_bytes = 0; index > floor; index = index - 1) {

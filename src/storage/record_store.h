@@ -12,6 +12,7 @@
 #include "base/cluster_version.h"
 #include "base/key_region.h"
 #include "base/metrics.h"
+#include "base/time_filter.h"
 #include "format/block.h"
 #include "rpstore/changes.h"
 #include "rpstore/key_codec.h"
@@ -43,6 +44,9 @@ struct ReadOptions {
   // Blocks within one route of another shard are skipped without I/O, so the result may lack the
   // keys of other shards, or have outdated versions of them.
   Shard shard;
+  // Likewise, the result may lack the keys that this does not match, or have outdated versions. The
+  // byte bounds apply to the blocks that may have a match.
+  std::optional<TimeFilter> time_filter;
   // A large read copies even cached blocks on a WorkClass::kQuery worker, not on the event loop.
   bool has_low_priority = false;
   // A read has at least one block of each run, whatever `max_bytes` is. If some hold large values,

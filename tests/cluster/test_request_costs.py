@@ -59,8 +59,7 @@ def test_route_interval_transfers_only_its_time_range(rpstore, cluster):
     stats = json.loads(result.stderr.splitlines()[-1])
     assert stats["records"] == 100
     # The result has 0.1 MB, and the interval 20 MB.
-    with known_bug("route-interval-transfers-history"):
-        assert stats["wire_bytes"] < 3_000_000
+    assert stats["wire_bytes"] < 300_000
 
 
 def test_route_interval_releases_the_records_that_it_skips(rpstore, cluster, tmp_path):
@@ -74,8 +73,7 @@ def test_route_interval_releases_the_records_that_it_skips(rpstore, cluster, tmp
         assert status == 200, page
         growth_bytes = measure_peak_resident_bytes(gateway) - initial_bytes
     # The result has 2 MB, and the interval 200 MB.
-    with known_bug("route-interval-keeps-unselected-blocks"):
-        assert growth_bytes < 100_000_000
+    assert growth_bytes < 100_000_000
 
 
 def test_new_writer_fetches_few_index_bytes(rpstore, start_cluster):

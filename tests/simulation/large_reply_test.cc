@@ -76,12 +76,20 @@ TEST(LongKeyReplyTest, BoundsOfManyPartsAndGapsFitAFrame) {
   }
   cluster.world().RunFor(20s);
 
+  // A node reads only the first intervals of `request`, so this one has the parts and the gaps.
+  wire::ScanRequest halves;
+  halves.mutable_header()->set_epoch(1);
+  const std::string& middle_key = request.intervals(kKeyCount / 2).low();
+  ToWire(KeyRange{"", middle_key}, *halves.add_intervals());
+  ToWire(KeyRange{middle_key, GetEndKey()}, *halves.add_intervals());
+
   Transport& transport = cluster.node(0)->context().transport;
   int refusal_count = 0;
-  for (std::size_t index = 1; index < cluster.node_count(); ++index) {
+  for (std::size_t call_index = 2; call_index < 2 * cluster.node_count(); ++call_index) {
+    const std::size_t index = call_index / 2;
     const auto incoming = AwaitResult<Result<Incoming>>(cluster.world(), [&](auto done) {
       transport.Call(cluster.node(index)->context().membership.self().peer, MessageType::kScan,
-                     request, {}, 30s, done);
+                     call_index % 2 == 0 ? request : halves, {}, 30s, done);
     });
     ASSERT_TRUE(incoming) << incoming.error().ToString();
     wire::ScanReply reply;

@@ -152,7 +152,6 @@ class ChangeWindow final : public Operation {
     changes_ = std::move(changes);
     delivered_count_ = 0;
     span_end_ = std::min(frontier, range_.high);
-    RemoveOtherShards(changes_.records);
     replaced_ = state_->ListRemovedRanges({position_, span_end_});
     state_->DropRemovalsBefore(span_end_);
     std::erase_if(replaced_, [this](const KeyRange& range) {
@@ -171,7 +170,6 @@ class ChangeWindow final : public Operation {
     const auto scan =
         std::make_shared<ScanExtension>(ScanExtension{replaced_, options_.shard, reread_state_});
     auto deliver = [this, scan](ScanResult current, Callback<bool> resume) {
-      RemoveOtherShards(current.records);
       DeliverBatch(std::move(current), std::min(scan->frontier, span_end_), std::move(resume));
     };
     auto finish = [this](const ScanEnd& end) {
@@ -192,13 +190,6 @@ class ChangeWindow final : public Operation {
     changes_ = {};
     if (!resume_changes_) return EndWindow(end_.status);
     std::exchange(resume_changes_, nullptr)(!is_stopped_);
-  }
-
-  void RemoveOtherShards(std::vector<Record>& records) const {
-    if (options_.shard.count == 1) return;
-    std::erase_if(records, [this](const Record& record) {
-      return !IsKeyInShard(record.key, options_.shard);
-    });
   }
 
   // Delivers the span up to `end_key`. `current` has the reread records of that part.

@@ -141,6 +141,10 @@ wire::ScanRequest ScanFetcher::BuildMessage(const PlannedRequest& plan, std::uin
   } else {
     message.set_query(options_.encoded_query);
   }
+  if (const std::optional<TimeFilter>& filter = options_.time_filter) {
+    message.mutable_time_filter()->set_since_us(filter->since.time_since_epoch().count());
+    message.mutable_time_filter()->set_until_us(filter->until.time_since_epoch().count());
+  }
   if (options_.window != nullptr)
     options_.window->FillRequest(context_.runtime.Now(), *message.mutable_window());
   if (plan.read_position) *message.mutable_read_position() = *plan.read_position;
@@ -223,7 +227,7 @@ void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,
     if (transfer) {
       // The reply to a filter may have no block, and then only its other bytes open the window.
       context_.reads.stream_transfers.RecordReply(
-          transfer, attachment.size() + (options_.encoded_query.empty() ? 0 : reply.ByteSizeLong()),
+          transfer, attachment.size() + (options_.HasNodeFilter() ? reply.ByteSizeLong() : 0),
           times.reply_time - times.send_time, options_.timeout);
     }
     if (plan.id == 1 && plan.is_miss && !options_.is_point_read && !reply.header().broadcast() &&

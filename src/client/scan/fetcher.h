@@ -2,7 +2,9 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 
+#include "base/time_filter.h"
 #include "client/scan/hedger.h"
 
 namespace rpstore::client {
@@ -19,6 +21,10 @@ class ScanFetcher {
     std::string encoded_query;
     const WindowState* window = nullptr;  // Set if the scan reads only changes.
     bool is_query_revised = false;        // See ScanRequest.revised_query.
+    std::optional<TimeFilter> time_filter;
+
+    // Whether nodes examine blocks that they do not send.
+    bool HasNodeFilter() const { return !encoded_query.empty() || time_filter; }
   };
 
   // `on_change` runs after each reply, and must not destroy the fetcher.
@@ -75,7 +81,7 @@ class ScanFetcher {
   Task on_change_;
   RequestPlanner planner_;
   ScanHedger hedger_{context_, planner_,         replies_,
-                     stats_,   options_.timeout, !options_.encoded_query.empty()};
+                     stats_,   options_.timeout, options_.HasNodeFilter()};
   ReadBudget* budget_;
   bool has_used_budget_ = false;
   bool is_round_over_budget_ = false;

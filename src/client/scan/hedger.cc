@@ -10,6 +10,12 @@ namespace {
 
 // A healthy node is silent for up to this long while it evaluates a query on two stripes.
 constexpr Duration kEvaluationTime = std::chrono::milliseconds(4);
+// It needs as long to cut this many small regions out of their blocks.
+constexpr std::size_t kRegionsPerEvaluationTime = 32;
+
+Duration EstimateCutTime(const PlannedRequest& plan) {
+  return kEvaluationTime * (plan.regions.size() / kRegionsPerEvaluationTime);
+}
 
 }  // namespace
 
@@ -20,7 +26,8 @@ void ScanHedger::ScheduleHedges(PendingRequest& request) const {
   // all three replicas have been asked.
   const std::uint32_t doubling_count =
       plan.is_miss ? 1 + plan.hedge_count : std::max(plan.hedge_count, 1U) - 1;
-  request.late_hedge_time = send_time + GetLateDelay(request, doubling_count);
+  request.late_hedge_time =
+      send_time + GetLateDelay(request, doubling_count) + EstimateCutTime(plan);
   const std::optional<Duration> early_delay = policy_.GetEarlyDelay();
   // Every quorum has one of any two replicas, so the third can help only without a barrier.
   request.may_hedge_early = early_delay && plan.hedge_count < (plan.read_position ? 2 : 1);
@@ -78,7 +85,7 @@ TimePoint ScanHedger::ComputeEarlyHedgeTime(const PendingRequest& request) const
                context_.transport->GetLastTransferTime(awaited) + scale(*delay));
   return std::min(silence_time,
                   std::max(spare.takeover_time, send_time + scale(policy_.GetTakeoverDelay()))) +
-         (has_query_ ? kEvaluationTime : Duration{});
+         (has_node_filter_ ? kEvaluationTime : Duration{}) + EstimateCutTime(call.plan());
 }
 
 bool ScanHedger::TryEarlyHedge(PendingRequest& request) {

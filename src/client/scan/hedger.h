@@ -28,14 +28,14 @@ class ScanHedger {
  public:
   // `timeout` is that of the scan.
   ScanHedger(Context& context, const RequestPlanner& planner, ScanReplyHandler& replies,
-             ScanStatsCollector& stats, Duration timeout, bool has_query)
+             ScanStatsCollector& stats, Duration timeout, bool has_node_filter)
       : context_(context),
         policy_(context.reads.hedge_policy),
         planner_(planner),
         replies_(replies),
         stats_(stats),
         timeout_(timeout),
-        has_query_(has_query) {}
+        has_node_filter_(has_node_filter) {}
 
   // Call it once `request` is sent.
   void ScheduleHedges(PendingRequest& request) const;
@@ -81,7 +81,7 @@ class ScanHedger {
   ScanReplyHandler& replies_;
   ScanStatsCollector& stats_;
   const Duration timeout_;
-  const bool has_query_;
+  const bool has_node_filter_;
   std::vector<HedgedCall> hedged_calls_;
 };
 

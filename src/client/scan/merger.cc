@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "client/scan/sibling_merge.h"
-#include "rpstore/key_codec.h"
 
 namespace rpstore::client {
 namespace {
@@ -26,23 +25,9 @@ void AppendRecords(std::span<const Entry> entries, std::vector<Record>& records)
 
 }  // namespace
 
-ScanMerger::KeyFilter ScanMerger::MakeKeyFilter(bool requires_time,
-                                                const RouteFilter* route_filter) {
-  std::shared_ptr<const RouteFilter> routes;
-  if (route_filter != nullptr && !route_filter->AreRangesExact())
-    routes = std::make_shared<const RouteFilter>(*route_filter);
-  if (!requires_time && routes == nullptr) return nullptr;
-  return [requires_time, routes](std::string_view key) {
-    return (!requires_time || DecodeKey(key)) &&
-           (routes == nullptr || routes->MatchesKeyInRanges(key));
-  };
-}
-
 void ScanMerger::AddSegment(DecodedEntries entries, std::size_t raw_bytes,
                             const std::string* frontier) {
   added_bytes_ += raw_bytes;
-  if (selects_key_)
-    std::erase_if(entries.entries, [this](const Entry& entry) { return !selects_key_(entry.key); });
   if (order_.reverse) absl::c_reverse(entries.entries);
   if (!entries.entries.empty()) sources_.push_back({std::move(entries)});
   DecodedEntries merged = MergeSources(frontier);

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <vector>
 
-#include "client/scan/route_filter.h"
 #include "client/scan/scan_order.h"
 #include "format/block.h"
 #include "rpstore/types.h"
@@ -16,15 +14,8 @@ namespace rpstore::client {
 // covered up to its key.
 class ScanMerger {
  public:
-  using KeyFilter = std::function<bool(std::string_view)>;
-
-  // `route_filter` is optional, and must outlive the merger.
-  ScanMerger(ScanOrder order, std::optional<std::uint64_t> limit, bool requires_time,
-             const RouteFilter* route_filter)
-      : order_(order),
-        limit_(limit.value_or(UINT64_MAX)),
-        requires_time_(requires_time),
-        route_filter_(route_filter) {}
+  ScanMerger(ScanOrder order, std::optional<std::uint64_t> limit)
+      : order_(order), limit_(limit.value_or(UINT64_MAX)) {}
 
   // `entries` ascend. No later segment has a key before the bound `frontier`, which is null if this
   // segment is the last.
@@ -34,17 +25,14 @@ class ScanMerger {
   void AssembleRecords(std::size_t extra_count);
   // Returns the records that were released since the last call.
   ScanResult TakeRecords();
-  void Reset() { *this = ScanMerger(order_, limit_, requires_time_, route_filter_); }
+  void Reset() { *this = ScanMerger(order_, limit_); }
 
-  // The test that AddSegment applies to each key, or empty. A copy may outlive the merger.
-  const KeyFilter& selects_key() const { return selects_key_; }
   // Counts the records that lie beyond the frontier.
   std::size_t CountHeldRecords() const;
   bool HasUnassembledRecords() const { return !released_.empty(); }
   // The size of the segments that were added since TakeRecords.
   std::size_t added_bytes() const { return added_bytes_; }
   std::uint64_t released_count() const { return released_count_; }
-  bool requires_time() const { return requires_time_; }
   std::uint64_t GetRemainingLimit() const { return limit_ - released_count_; }
 
  private:
@@ -53,15 +41,11 @@ class ScanMerger {
     std::size_t released_count = 0;
   };
 
-  static KeyFilter MakeKeyFilter(bool requires_time, const RouteFilter* route_filter);
   // Removes the entries before `frontier` from the sources, and returns them in scan order.
   DecodedEntries MergeSources(const std::string* frontier);
 
   ScanOrder order_;
   std::uint64_t limit_;
-  bool requires_time_;
-  const RouteFilter* route_filter_;
-  KeyFilter selects_key_ = MakeKeyFilter(requires_time_, route_filter_);
   std::vector<Source> sources_;  // Those that reach beyond the frontier: at most one per slot.
   std::vector<DecodedEntries> released_;
   ScanResult result_;  // Precedes `released_`.

@@ -9,6 +9,7 @@
 #include "client/scan/decode_batch.h"
 #include "client/scan/fetcher.h"
 #include "client/scan/merger.h"
+#include "client/scan/route_filter.h"
 #include "client/scan/scan_extension.h"
 #include "protocol/query_coding.h"
 #include "rpstore/limits.h"
@@ -50,6 +51,19 @@ Result<std::optional<RouteFilter>> CreateRouteFilter(const std::optional<RouteSe
   return RouteFilter::Create(*routes);
 }
 
+// Returns the test for the keys of a scan's ranges, or an empty one if all are selected.
+query::ValueCounter::KeyFilter MakeKeyFilter(bool requires_time, const RouteFilter* route_filter,
+                                             Shard shard) {
+  std::shared_ptr<const RouteFilter> routes;
+  if (route_filter != nullptr && !route_filter->AreRangesExact())
+    routes = std::make_shared<const RouteFilter>(*route_filter);
+  if (!requires_time && routes == nullptr && shard.count == 1) return nullptr;
+  return [requires_time, routes, shard](std::string_view key) {
+    return (!requires_time || DecodeKey(key)) &&
+           (routes == nullptr || routes->MatchesKeyInRanges(key)) && IsKeyInShard(key, shard);
+  };
+}
+
 struct ScanOutcome {
   ScanEnd end;
   ScanResult result;  // Empty for a streamed scan.
@@ -68,6 +82,7 @@ class ScanOperation final : public Operation {
         start_time_(start_time),
         order_{options.reverse},
         has_limit_(options.limit.has_value()),
+        requires_time_(options.require_time),
         stop_token_(std::move(options.stop_token)),
         timeout_option_(options.timeout),
         timeout_(options.timeout ? ClampTimeout(*options.timeout) : context.timeout),
@@ -79,13 +94,11 @@ class ScanOperation final : public Operation {
         consume_(std::move(consume)),
         done_(std::move(done)),
         coverage_(MakeCoverage()),
-        merger_(order_, options.limit, options.require_time, GetRouteFilter()) {}
+        merger_(order_, options.limit) {}
 
   // Only for a stream, which decodes no key twice. A limit needs the records in order.
   void SetValueCounter(std::shared_ptr<query::ValueCounter> counter) {
-    if (has_limit_ || counter == nullptr) return;
-    processing_.counter = std::move(counter);
-    processing_.selects_key = merger_.selects_key();
+    if (!has_limit_) processing_.counter = std::move(counter);
   }
 
  private:
@@ -447,7 +460,7 @@ class ScanOperation final : public Operation {
     ScanOptions resume{.from = std::move(range.low),
                        .reverse = order_.reverse,
                        .timeout = timeout_option_,
-                       .require_time = merger_.requires_time(),
+                       .require_time = requires_time_,
                        .routes = routes_};
     if (range.high != GetEndKey()) resume.to = std::move(range.high);
     if (const query::RecordQuery* query = GetQuery()) {
@@ -481,6 +494,7 @@ class ScanOperation final : public Operation {
   const TimePoint start_time_;
   const ScanOrder order_;
   const bool has_limit_;
+  const bool requires_time_;
   const std::stop_token stop_token_;
   const std::optional<std::chrono::milliseconds> timeout_option_;
   const Duration timeout_;
@@ -495,7 +509,9 @@ class ScanOperation final : public Operation {
   // Invariant: it releases nothing while the consumer is busy, so a resumed scan starts at the
   // frontier.
   ScanMerger merger_;
-  PieceProcessing processing_{query_.value_or(nullptr)};
+  PieceProcessing processing_{
+      query_.value_or(nullptr),
+      MakeKeyFilter(requires_time_, GetRouteFilter(), extension_ ? extension_->shard : Shard{})};
   ScanStatsCollector stats_{start_time_};
   ScanReplyHandler replies_{context_, coverage_, stats_, has_limit_, GetWindowState()};
   ScanFetcher fetcher_{
@@ -504,7 +520,8 @@ class ScanOperation final : public Operation {
       replies_,
       stats_,
       {has_limit_, is_point_read_, consume_ != nullptr, timeout_,
-       GetQuery() != nullptr ? EncodeQuery(*GetQuery()) : "", GetWindowState(), IsQueryRevised()},
+       GetQuery() != nullptr ? EncodeQuery(*GetQuery()) : "", GetWindowState(), IsQueryRevised(),
+       GetRouteFilter() != nullptr ? GetRouteFilter()->GetTimeFilter() : std::nullopt},
       [this] { ScheduleAdvance(); }};
   std::list<ReadBudget::Reservation> decode_reservations_;  // Of the pending jobs.
   CallbackGuard decode_guard_;

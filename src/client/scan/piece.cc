@@ -60,7 +60,7 @@ std::size_t ChooseChunkCount(std::size_t raw_bytes, std::size_t run_count) {
       std::clamp<std::size_t>(raw_bytes / kMinDecodeChunkBytes, 1, kTypicalThreadCount));
 }
 
-// Blocks also hold overwritten and erased versions, whose memory a result must not keep.
+// Blocks also hold unselected, overwritten and erased records, whose memory a result must not keep.
 void ReleaseSparseBuffers(DecodedEntries& decoded) {
   constexpr std::size_t kMaxAllocatedPerLiveByte = 4;
   std::size_t live_bytes = 0;
@@ -143,12 +143,17 @@ Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRegion& regi
     runs.push_back(std::move(*selected));
   }
   Result<DecodedEntries> decoded = ProcessRuns(runs, piece, region, processing);
+  if (!decoded) return decoded;
   // Other pieces have covered the remaining slots.
-  if (decoded && !region.slots.Covers(piece.region.slots)) {
+  if (!region.slots.Covers(piece.region.slots)) {
     std::erase_if(decoded->entries,
                   [&](const Entry& entry) { return !region.slots.Contains(entry.key); });
   }
-  if (decoded) ReleaseSparseBuffers(*decoded);
+  if (processing.selects_key) {
+    std::erase_if(decoded->entries,
+                  [&](const Entry& entry) { return !processing.selects_key(entry.key); });
+  }
+  ReleaseSparseBuffers(*decoded);
   return decoded;
 }
 

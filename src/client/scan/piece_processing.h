@@ -11,9 +11,10 @@ namespace rpstore::client {
 struct PieceProcessing {
   // Applied unless the node has. May be null.
   std::shared_ptr<const query::RecordQuery> query;
-  // If not null, it may count records that `selects_key` accepts, which are then not returned.
-  std::shared_ptr<query::ValueCounter> counter;
+  // If not empty, the other records are dropped.
   query::ValueCounter::KeyFilter selects_key;
+  // If not null, it may count selected records, which are then not returned.
+  std::shared_ptr<query::ValueCounter> counter;
 };
 
 }  // namespace rpstore::client

@@ -104,6 +104,7 @@ PlannedRequest* RequestPlanner::FindJoinableRequest(NodeId node, const KeyRegion
   const auto entry = joinable_indexes_.find(node);
   if (entry == joinable_indexes_.end()) return nullptr;
   PlannedRequest& request = requests_[entry->second];
+  if (request.interval_counter.IsFull()) return nullptr;
   return request.regions.back().range.Overlaps(region.range) ? nullptr : &request;
 }
 
@@ -163,6 +164,7 @@ PlannedRequest& RequestPlanner::AddToRequest(const ScanSegment& segment, const O
       request->silent_node = history.retry.failed_peers.back().id;
   }
   request->regions.push_back(segment.region);
+  request->interval_counter.AddInterval(segment.region.range);
   request->is_repeated &= history.retry.failure_count > 0;
   request->forward_count = std::max(request->forward_count, history.forward_count);
   request->hedge_count = std::max(request->hedge_count, history.hedge_count);

@@ -8,6 +8,7 @@
 
 #include "client/scan/coverage.h"
 #include "client/scan/replica_selector.h"
+#include "protocol/interval_counter.h"
 
 namespace rpstore::client {
 
@@ -28,6 +29,7 @@ struct PlannedRequest {
   GroupId group{};                                     // The owner of the first region.
   std::optional<wire::ReadPosition> read_position;     // Only for a stripe.
   NodeId silent_node{};                                // Whose request this one hedges.
+  IntervalCounter interval_counter;                    // Of `regions`.
 
   // Returns how many round trips in sequence the reply needs at least.
   int CountRoundTrips() const {

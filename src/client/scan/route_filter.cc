@@ -61,6 +61,7 @@ Status RouteFilter::SetTimeBounds(std::optional<Timestamp> since, std::optional<
                       low->substr(1, low->size() - 2), high->substr(1, high->size() - 2));
   }
   suffixes_ = {std::move(*low), std::move(*high)};
+  times_ = {since.value_or(Timestamp::min()), until.value_or(Timestamp::max())};
   return Status::Ok();
 }
 

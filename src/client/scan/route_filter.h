@@ -7,6 +7,7 @@
 
 #include "base/key_range.h"
 #include "base/key_route.h"
+#include "base/time_filter.h"
 #include "client/scan/scan_order.h"
 #include "rpstore/types.h"
 
@@ -25,6 +26,11 @@ class RouteFilter {
   KeyRange GetBounds() const;
   // Whether every key of ranges() is selected.
   bool AreRangesExact() const { return !is_interval_ && !has_time_bound_; }
+
+  // Set if ranges() include other times than the selected ones. It matches every selected key.
+  std::optional<TimeFilter> GetTimeFilter() const {
+    return is_interval_ && has_time_bound_ ? std::optional(times_) : std::nullopt;
+  }
 
   bool Contains(std::string_view key) const;
   // Like Contains, for a key that is known to lie in ranges().
@@ -48,6 +54,7 @@ class RouteFilter {
 
   std::vector<KeyRange> ranges_;
   KeyRange suffixes_;  // Of the selected keys, from the '/' after the route on.
+  TimeFilter times_;
   bool is_interval_ = false;
   bool has_time_bound_ = false;
 };

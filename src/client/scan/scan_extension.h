@@ -13,8 +13,7 @@ namespace rpstore::client {
 struct ScanExtension {
   // If not empty, only these are scanned. They are ascending, disjoint and selected by the options.
   std::vector<KeyRange> ranges;
-  // The scan may skip the keys of other shards, and delivers those that it does not.
-  Shard shard;
+  Shard shard;  // The scan skips the keys of other shards.
   // If set, the scan reads only changes, and reports its pieces here.
   std::shared_ptr<WindowState> window;
   // Set with each batch, which may be empty: every record before this bound has been delivered.

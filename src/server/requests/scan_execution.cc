@@ -22,6 +22,9 @@ constexpr std::size_t kMaxPartsPerReply = 4096;
 // Parts that wait for the disk overlap, so a scan of many small buckets pays for few disk
 // latencies.
 constexpr std::size_t kMaxPendingReads = 8;
+// A small part takes up to 0.1 ms, since the event loop cuts it out of its blocks.
+constexpr std::size_t kMaxReadsPerStep = 8;
+constexpr Duration kMaxStepTime = std::chrono::microseconds(500);
 
 // The client may rely on any one of its claims for the group of `replica`, so the result includes
 // all, or is empty.
@@ -85,11 +88,12 @@ void AddFailedPiece(const KeyRegion& region, const Status& status, wire::ScanRep
 }
 
 ScanExecution::ScanExecution(const NodeContext& context, Locator& locator, ReadAdmission& admission,
-                             const wire::ScanRequest& request, std::vector<KeyRegion> regions,
-                             Completion done)
+                             ReadScheduler& scheduler, const wire::ScanRequest& request,
+                             std::vector<KeyRegion> regions, Completion done)
     : context_(context),
       locator_(locator),
       admission_(admission),
+      scheduler_(scheduler),
       regions_(std::move(regions)),
       client_epoch_(Epoch{request.header().epoch()}),
       budget_{
@@ -103,11 +107,17 @@ ScanExecution::ScanExecution(const NodeContext& context, Locator& locator, ReadA
       is_from_new_client_(request.header().forwards() > 0 && request.header().epoch() == 0 &&
                           request.header().unresponsive_nodes().empty()),
       stale_image_(request.header().forwards() > 0),
+      barriers_cover_request_(std::cmp_equal(regions_.size(), request.intervals_size())),
       done_(std::move(done)) {
   if (stale_image_) reply_.mutable_header()->set_forwards(request.header().forwards());
   if (window_) {
     budget_.changed_after = GetChangedAfter(*window_);
-    budget_.shard = {window_->shard_index(), window_->shard_count()};
+    budget_.shard = {window_->shard_index(), std::max(window_->shard_count(), 1U)};
+  }
+  if (request.has_time_filter()) {
+    using std::chrono::microseconds;
+    budget_.time_filter = {Timestamp(microseconds(request.time_filter().since_us())),
+                           Timestamp(microseconds(request.time_filter().until_us()))};
   }
 }
 
@@ -261,9 +271,14 @@ void ScanExecution::ReportUnownedRegions() {
 
 // A loop rather than recursion, since cached reads complete inline.
 void ScanExecution::ReadParts() {
+  if (in_read_loop_ || is_step_queued_) return;
   in_read_loop_ = true;
+  const TimePoint step_end_time = context_.runtime.Now() + kMaxStepTime;
   const std::size_t max_pending_count = budget_.limit == 0 ? kMaxPendingReads : 1;
   while (pending_read_count_ < max_pending_count && next_part_index_ < parts_.size()) {
+    const bool is_step_over = step_read_count_ >= kMaxReadsPerStep ||
+                              (step_read_count_ > 0 && context_.runtime.Now() >= step_end_time);
+    if (is_step_over && !finished_slots_.IsAll() && TryQueueNextStep()) break;
     Part& part = parts_[next_part_index_++];
     if (finished_slots_.Covers(part.requested_slots) || next_part_index_ > kMaxPartsPerReply ||
         metadata_bytes_ >= kMaxMetadataBytes) {
@@ -272,29 +287,44 @@ void ScanExecution::ReadParts() {
       RefuseRegion({part.interval.range, part.requested_slots}, part.status);
       DescribeBuckets(part, {}, nullptr);
     } else {
-      ReadOptions options = budget_;
-      // A pending read would shrink the budgets of further parts.
-      options.has_low_priority = query_ && parts_.size() == 1;
-      // The pending reads together stay within twice the remaining budget.
-      if (pending_read_count_++ > 0) options.max_bytes = 1 + budget_.max_bytes / kMaxPendingReads;
-      options.admit_large_blocks = [this, &part](std::uint64_t size_bytes) {
-        return AdmitLargeBlocks(part, size_bytes);
-      };
-      part.interval.snapshot->Read(part.interval.range, options,
-                                   [self = shared_from_this(), &part](Result<ReadResult> result) {
-                                     if (part.refused_bytes == 0)
-                                       self->OnRead(part, std::move(result));
-                                     --self->pending_read_count_;
-                                     if (!self->in_read_loop_) self->ReadParts();
-                                   });
+      StartRead(part);
     }
   }
   in_read_loop_ = false;
-  if (pending_read_count_ > 0) return;
+  if (pending_read_count_ > 0 || is_step_queued_) return;
   const auto refused =
       absl::c_find_if(parts_, [](const Part& part) { return part.refused_bytes > 0; });
   // The client asks again for what a reply omits, but needs some progress.
   refused == parts_.end() || has_read_part_ ? SendReply() : ReadRefusedPart(*refused);
+}
+
+void ScanExecution::StartRead(Part& part) {
+  ++step_read_count_;
+  ReadOptions options = budget_;
+  // A pending read would shrink the budgets of further parts.
+  options.has_low_priority = query_ && parts_.size() == 1;
+  // The pending reads together stay within twice the remaining budget.
+  if (pending_read_count_++ > 0) options.max_bytes = 1 + budget_.max_bytes / kMaxPendingReads;
+  options.admit_large_blocks = [this, &part](std::uint64_t size_bytes) {
+    return AdmitLargeBlocks(part, size_bytes);
+  };
+  part.interval.snapshot->Read(part.interval.range, options,
+                               [self = shared_from_this(), &part](Result<ReadResult> result) {
+                                 if (part.refused_bytes == 0) self->OnRead(part, std::move(result));
+                                 --self->pending_read_count_;
+                                 self->ReadParts();
+                               });
+}
+
+bool ScanExecution::TryQueueNextStep() {
+  is_step_queued_ = scheduler_.TryQueueStep(reply_token_, [self = shared_from_this()] {
+    self->is_step_queued_ = false;
+    self->step_read_count_ = 0;
+    if (self->context_.runtime.Now() > self->deadline_) self->finished_slots_ = SlotMask::All();
+    self->ReadParts();
+  });
+  if (!is_step_queued_) finished_slots_ = SlotMask::All();
+  return is_step_queued_;
 }
 
 bool ScanExecution::AdmitLargeBlocks(Part& part, std::uint64_t size_bytes) {
@@ -386,8 +416,9 @@ void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
   for (std::string& key : result->cut_keys) reply_.add_cut_keys(std::move(key));
   DescribeBuckets(part, result->covered, &piece);
   if (BucketGroup* group = context_.buckets.FindGroup(part.group)) {
+    const bool is_selective = window_ || budget_.time_filter;
     group->RecordSentBytes(result->covered.low,
-                           window_ ? std::max(size_bytes, result->examined_bytes) : size_bytes);
+                           std::max(size_bytes, is_selective ? result->examined_bytes : 0));
     if (query_ || result->covered != part.interval.range) AddReadPosition(part, group->replica());
   }
 
@@ -398,7 +429,13 @@ void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
 
 // Only for a group that has a piece, since the client checks its term claims against the pieces.
 void ScanExecution::AddReadPosition(const Part& part, const Replica& replica) {
-  if (budget_.limit != 0 || !part.applied_position || !barriers_cover_request_) return;
+  const auto is_of_group = [&part](const wire::ReadPosition& position) {
+    return GroupId{position.group()} == part.group;
+  };
+  if (budget_.limit != 0 || !part.applied_position || !barriers_cover_request_ ||
+      absl::c_any_of(reply_.read_positions(), is_of_group)) {
+    return;
+  }
   const LogPosition required =
       replica.FindRequiredPosition(ListIntervals(), *part.applied_position);
   wire::ReadPosition& position = *reply_.add_read_positions();

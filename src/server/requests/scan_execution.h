@@ -10,6 +10,7 @@
 #include "index/locator.h"
 #include "node_context/node_context.h"
 #include "server/admission/read_admission.h"
+#include "server/admission/read_scheduler.h"
 #include "server/requests/query_execution.h"
 
 namespace rpstore {
@@ -25,13 +26,16 @@ struct ExecutionToken {
 using ExecutionTokens = absl::InlinedVector<ExecutionToken, 1>;
 
 // One scan request on the node that owns some of it: passes the read barriers of the local groups
-// in parallel, then reads their regions in scan order until the request's budget is spent.
+// in parallel, then reads their regions in scan order until the request's budget is spent. It
+// reads the first few parts at once, and the others in the steps of a ReadScheduler.
 class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
  public:
   using Completion = Callback<wire::ScanReply&, const std::vector<Slice>&>;
 
+  // `regions` are those of `request`, or its first ones in scan order.
   ScanExecution(const NodeContext& context, Locator& locator, ReadAdmission& admission,
-                const wire::ScanRequest& request, std::vector<KeyRegion> regions, Completion done);
+                ReadScheduler& scheduler, const wire::ScanRequest& request,
+                std::vector<KeyRegion> regions, Completion done);
 
   // Call it before Start, if the request has a query. `guard` ends with the node.
   void SetQuery(std::shared_ptr<const query::RecordQuery> query, CallbackGuard& guard);
@@ -62,6 +66,9 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   void ReportUnownedRegions();
   void OnAdmitted(const Result<ReadAdmission::Reservation>& reservation);
   void ReadParts();
+  void StartRead(Part& part);
+  // Returns false, and ends the reply, if the scheduler has no room.
+  bool TryQueueNextStep();
   bool AdmitLargeBlocks(Part& part, std::uint64_t size_bytes);
   // Waits for memory, and then replies with `part` alone.
   void ReadRefusedPart(const Part& part);
@@ -76,6 +83,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   const NodeContext& context_;
   Locator& locator_;
   ReadAdmission& admission_;
+  ReadScheduler& scheduler_;
   ExecutionTokens tokens_;
   ReplyToken reply_token_;
   TimePoint deadline_;
@@ -97,7 +105,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   const bool is_from_new_client_;
   bool stale_image_;
   // False once `regions_` lacks a part of the request, for which a read position must hold too.
-  bool barriers_cover_request_ = true;
+  bool barriers_cover_request_;
   Completion done_;
 
   TimePoint phase_start_time_ = context_.runtime.Now();
@@ -105,7 +113,9 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   std::vector<Part> parts_;
   std::size_t next_part_index_ = 0;
   std::size_t pending_read_count_ = 0;
+  std::size_t step_read_count_ = 0;  // The reads that the current step has started.
   bool in_read_loop_ = false;
+  bool is_step_queued_ = false;
   bool has_read_part_ = false;
   wire::ScanReply reply_;
   std::vector<Slice> attachment_;

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/error.h"
+#include "protocol/interval_counter.h"
 #include "protocol/query_coding.h"
 #include "routing/wire_conversion.h"
 #include "server/admission/load_signal.h"
@@ -15,6 +16,11 @@ namespace {
 
 constexpr int kMaxIntervals = 8192;
 constexpr int kMaxExecutions = 2048;
+// A larger request starts in a step of the scheduler, since many may arrive in one packet burst.
+constexpr std::size_t kMaxInlineRegions = 32;
+constexpr std::size_t kMaxInlineRequestBytes = std::size_t{8} << 10;
+// Bounds the queue's memory. Beyond this size, the start takes less time than the parsing did.
+constexpr std::size_t kMaxQueuedRequestBytes = std::size_t{80} << 10;
 // Scans of a group without a quorum wait until their deadline, and can reach that limit alone.
 constexpr int kMaxExtraExecutionsPerGroup = 32;
 // A forwarded reply crosses up to four nodes, so it carries few records; with its IAM the client
@@ -81,6 +87,15 @@ Result<std::vector<KeyRegion>> ParseScan(const Incoming& incoming, wire::ScanReq
     regions.push_back(std::move(region));
   }
   return regions;
+}
+
+// Compatibility with 0.7.0: its clients send up to 2,048 intervals, and ask again for the rest.
+void RemoveExcessRegions(bool reverse, std::vector<KeyRegion>& regions) {
+  std::size_t count = 0;
+  for (IntervalCounter counter; count < regions.size() && !counter.IsFull(); ++count)
+    counter.AddInterval(regions[reverse ? regions.size() - 1 - count : count].range);
+  if (reverse) regions.erase(regions.begin(), regions.end() - static_cast<std::ptrdiff_t>(count));
+  regions.resize(count);
 }
 
 RoutingTarget GetRoutingTarget(const wire::ScanRequest& request,
@@ -158,14 +173,46 @@ void ScanService::HandleTermCheck(const Incoming& incoming) {
 }
 
 void ScanService::HandleScan(const Incoming& incoming) {
-  const ReplyToken token = incoming.reply_token;
-  wire::ScanRequest request;
-  Result<std::vector<KeyRegion>> regions = ParseScan(incoming, request);
-  if (!regions) return context_.transport.ReplyError(token, regions.error());
+  ParsedScan scan{incoming.reply_token, incoming.arrival_time,
+                  context_.runtime.Now() - incoming.arrival_time};
+  Result<std::vector<KeyRegion>> regions = ParseScan(incoming, scan.request);
+  if (!regions) return context_.transport.ReplyError(scan.reply_token, regions.error());
+  scan.regions = std::move(*regions);
+  RemoveExcessRegions(scan.request.reverse(), scan.regions);
+  const std::size_t size_bytes = incoming.body.size();
+  const bool is_small =
+      scan.regions.size() <= kMaxInlineRegions && size_bytes <= kMaxInlineRequestBytes;
+  is_small || size_bytes > kMaxQueuedRequestBytes ? StartScan(scan) : QueueScan(std::move(scan));
+}
 
-  std::vector<BucketGroup*> groups = SelectGroups(request, *regions);
+void ScanService::QueueScan(ParsedScan scan) {
+  const auto queued = std::make_shared<ParsedScan>(std::move(scan));
+  const auto start = [this, queued] {
+    if (context_.runtime.Now() - queued->arrival_time <=
+        GetRequestTimeout(queued->request.header()))
+      return StartScan(*queued);
+    RefuseScan(queued->reply_token, queued->regions,
+               {StatusCode::kOverloaded, "the read waited at the node for its whole timeout"});
+  };
+  if (scheduler_.TryQueueStep(queued->reply_token, start)) return;
+  RefuseScan(queued->reply_token, queued->regions,
+             {StatusCode::kOverloaded, "the node's queue of scans with many intervals is full"});
+}
+
+void ScanService::RefuseScan(ReplyToken token, const std::vector<KeyRegion>& regions,
+                             const Status& status) {
+  wire::ScanReply reply;
+  for (const KeyRegion& region : regions) AddFailedPiece(region, status, reply);
+  context_.transport.Reply(token, reply, {});
+}
+
+void ScanService::StartScan(ParsedScan& scan) {
+  const ReplyToken token = scan.reply_token;
+  wire::ScanRequest& request = scan.request;
+  std::vector<KeyRegion>& regions = scan.regions;
+  std::vector<BucketGroup*> groups = SelectGroups(request, regions);
   if (groups.empty()) {
-    const RoutingTarget target = GetRoutingTarget(request, *regions);
+    const RoutingTarget target = GetRoutingTarget(request, regions);
     const std::size_t max_page_count = request.header().forwards() == 0 ? kMaxPageCutKeys : 0;
     if (request.max_bytes() == 0 || request.max_bytes() > kMaxForwardedReplyBytes)
       request.set_max_bytes(kMaxForwardedReplyBytes);
@@ -190,25 +237,22 @@ void ScanService::HandleScan(const Incoming& incoming) {
   }
   ExecutionTokens execution_tokens = AcquireExecutionTokens(groups);
   if (execution_tokens.empty()) {
-    wire::ScanReply reply;
-    for (const KeyRegion& region : *regions) {
-      AddFailedPiece(
-          region, MakeStatus(StatusCode::kOverloaded, "{} scans are in progress", kMaxExecutions),
-          reply);
-    }
-    return context_.transport.Reply(token, reply, {});
+    return RefuseScan(
+        token, regions,
+        MakeStatus(StatusCode::kOverloaded, "{} scans are in progress", kMaxExecutions));
   }
   if (request.accepts_pushed_adjustments() && request.header().forwards() == 0) {
-    recent_readers_.RecordRead(token, regions->front().range.low,
-                               FindBucketEnd(groups, regions->back().range.high));
+    recent_readers_.RecordRead(token, regions.front().range.low,
+                               FindBucketEnd(groups, regions.back().range.high));
   }
   const TimePoint start_time = context_.runtime.Now();
-  const Duration queue_time = start_time - incoming.arrival_time;
-  queue_delay_.Observe(std::chrono::duration<double>(queue_time).count());
-  auto send_reply = [this, token, start_time, queue_time, is_window = request.has_window()](
-                        wire::ScanReply& reply, const std::vector<Slice>& attachment) {
+  const Duration queue_time = start_time - scan.arrival_time;
+  queue_delay_.Observe(std::chrono::duration<double>(scan.socket_delay).count());
+  auto send_reply = [this, token, start_time, queue_time, socket_delay = scan.socket_delay,
+                     is_window = request.has_window()](wire::ScanReply& reply,
+                                                       const std::vector<Slice>& attachment) {
     // A window also waits for a log entry, which is no sign of load.
-    admission_.RecordReadDelay(queue_time +
+    admission_.RecordReadDelay(socket_delay +
                                std::chrono::microseconds(is_window ? 0 : reply.barrier_time_us()));
     reply.set_queue_time_us(queue_time / std::chrono::microseconds(1));
     SetLoadSignal(context_.runtime.GetLoad(), *reply.mutable_header());
@@ -219,11 +263,12 @@ void ScanService::HandleScan(const Incoming& incoming) {
     if (is_window) return;
     latency_.Observe(std::chrono::duration<double>(context_.runtime.Now() - start_time).count());
   };
-  const auto execution = std::make_shared<ScanExecution>(
-      context_, locator_, admission_, request, std::move(*regions), std::move(send_reply));
+  const auto execution =
+      std::make_shared<ScanExecution>(context_, locator_, admission_, scheduler_, request,
+                                      std::move(regions), std::move(send_reply));
   if (*query != nullptr) execution->SetQuery(std::move(*query), guard_);
   execution->Start(std::move(groups), std::move(execution_tokens), token,
-                   incoming.arrival_time + GetRequestTimeout(request.header()));
+                   scan.arrival_time + GetRequestTimeout(request.header()));
 }
 
 ExecutionTokens ScanService::AcquireExecutionTokens(std::span<BucketGroup* const> groups) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "server/admission/read_admission.h"
+#include "server/admission/read_scheduler.h"
 #include "server/requests/forwarder.h"
 #include "server/requests/recent_readers.h"
 #include "server/requests/scan_execution.h"
@@ -18,7 +19,18 @@ class ScanService {
               ReadAdmission& admission);
 
  private:
+  struct ParsedScan {
+    ReplyToken reply_token;
+    TimePoint arrival_time;
+    Duration socket_delay{};  // From the arrival until the handler.
+    wire::ScanRequest request;
+    std::vector<KeyRegion> regions;  // Those of `request` that the node will read.
+  };
+
   void HandleScan(const Incoming& incoming);
+  void QueueScan(ParsedScan scan);
+  void StartScan(ParsedScan& scan);
+  void RefuseScan(ReplyToken token, const std::vector<KeyRegion>& regions, const Status& status);
   void HandleTermCheck(const Incoming& incoming);
   // Returns none if the node, and one of `groups`, are both at their limit of executions.
   ExecutionTokens AcquireExecutionTokens(std::span<BucketGroup* const> groups);
@@ -30,6 +42,7 @@ class ScanService {
   Locator& locator_;
   Forwarder& forwarder_;
   ReadAdmission& admission_;
+  ReadScheduler scheduler_{context_.runtime, context_.transport};
   RecentReaders recent_readers_{context_, locator_};
   ScanReportService reports_{context_.runtime, context_.metrics, context_.transport};
   prometheus::Histogram& queue_delay_;

@@ -64,17 +64,42 @@ std::vector<ReadSource> SelectChangedBlocks(std::span<const ReadSource> sources,
   return selected;
 }
 
-std::vector<ReadSource> SelectShardBlocks(std::span<const ReadSource> sources,
-                                          const KeyRange& range, Shard shard) {
+std::vector<ReadSource> SelectBlocksByKey(std::span<const ReadSource> sources,
+                                          const KeyRange& range, Shard shard,
+                                          const std::optional<TimeFilter>& time_filter) {
   std::vector<ReadSource> selected;
   for (const ReadSource& source : sources) {
     std::vector<ReadSource> parts = ListSelectedParts(source, range, [&](std::size_t index) {
       const BlockInfo block = source.contents->GetBlock(index);
-      return !IsForeignSpan(block.first_key, block.last_key, shard);
+      return !IsForeignSpan(block.first_key, block.last_key, shard) &&
+             !(time_filter && time_filter->ExcludesKeys(block.first_key, block.last_key));
     });
     std::ranges::move(parts, std::back_inserter(selected));
   }
   return selected;
+}
+
+bool IsTableExcluded(const TableRef& table, const TimeFilter& filter) {
+  const TableStats& stats = table.table->stats;
+  return filter.ExcludesTimes(stats.min_key_time, stats.max_key_time) ||
+         filter.ExcludesKeys(table.clip.low, table.clip.high);
+}
+
+bool HasSparseMatches(std::span<const ReadSource> sources, const KeyRange& range,
+                      const TimeFilter& filter) {
+  std::uint64_t total_bytes = 0;
+  std::uint64_t matching_bytes = 0;
+  for (const ReadSource& source : sources) {
+    const KeyRange clip = source.clip.Intersect(range);
+    for (const BlockInfo& block : source.contents->ListOverlappingBlocks(clip)) {
+      total_bytes += block.raw_bytes;
+      if (block.IsInside(clip) && filter.MatchesKey(block.first_key) &&
+          filter.MatchesKey(block.last_key)) {
+        matching_bytes += block.raw_bytes;
+      }
+    }
+  }
+  return 2 * matching_bytes < total_bytes;
 }
 
 }  // namespace rpstore::storage

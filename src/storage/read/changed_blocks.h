@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "base/time_filter.h"
 #include "rpstore/changes.h"
 #include "storage/table/table.h"
 
@@ -18,8 +20,17 @@ void RemoveUnchangedTables(std::vector<const TableRef*>& tables, CommitTime chan
 std::vector<ReadSource> SelectChangedBlocks(std::span<const ReadSource> sources,
                                             const KeyRange& range, CommitTime changed_after);
 
-// The same for ReadOptions::shard.
-std::vector<ReadSource> SelectShardBlocks(std::span<const ReadSource> sources,
-                                          const KeyRange& range, Shard shard);
+// The same for ReadOptions::shard and ReadOptions::time_filter. These select by the key alone, so a
+// skipped block hides no version of a selected key.
+std::vector<ReadSource> SelectBlocksByKey(std::span<const ReadSource> sources,
+                                          const KeyRange& range, Shard shard,
+                                          const std::optional<TimeFilter>& time_filter);
+
+// Returns true only if no key of `table` matches `filter`.
+bool IsTableExcluded(const TableRef& table, const TimeFilter& filter);
+
+// Estimates, from the bounds of the blocks in `range`, whether under half of their bytes match.
+bool HasSparseMatches(std::span<const ReadSource> sources, const KeyRange& range,
+                      const TimeFilter& filter);
 
 }  // namespace rpstore::storage

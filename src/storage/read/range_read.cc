@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/error.h"
+#include "base/shard_filter.h"
 #include "format/block_builder.h"
 #include "format/commit_time_column.h"
 #include "storage/bloom_filter.h"
@@ -23,9 +24,9 @@ constexpr std::uint64_t kMaxCutInnerBytes = std::uint64_t{8} << 10;
 constexpr std::uint64_t kMaxCutInputBytes = std::uint64_t{512} << 10;
 // The event loop compresses a cut result of up to this raw size, also in about 0.1 ms.
 constexpr std::uint64_t kMaxCompressedCutBytes = std::uint64_t{64} << 10;
-// Up to this raw size, the event loop selects the changed records of the blocks that it has
-// fetched.
-constexpr std::uint64_t kMaxInlineChangedBytes = 2 * kMaxCompressedCutBytes;
+// Up to this raw size, the event loop selects the changed or matching records of the blocks that it
+// has fetched.
+constexpr std::uint64_t kMaxInlineSelectedBytes = 2 * kMaxCompressedCutBytes;
 // A whole scan has only two edges, so it is cut only to save bytes. Up to this size, which fits
 // TCP's initial congestion window, its blocks are cheaper to send. See journal/small-replies.md.
 constexpr std::uint64_t kMaxUncutBytes = std::uint64_t{10} << 10;
@@ -71,17 +72,28 @@ bool IsOversized(const std::vector<BlockRun>& runs, const ReadOptions& options) 
   return size_bytes > kMaxExcessBytes && size_bytes - kMaxExcessBytes > options.max_bytes;
 }
 
-// Replaces the runs of `result` with one run of exactly the requested records. If `is_optional`,
-// it does so only for records that it can compress.
-Status CutResult(ReadResult& result, const ReadOptions& options, bool is_optional) {
+enum class CutMode : std::uint8_t {
+  kOptional,   // Only if the event loop can compress the records.
+  kRequired,   // A large result stays uncompressed.
+  kSelective,  // Also removes the records that the options do not select.
+};
+
+bool IsEntrySelected(const Entry& entry, const ReadOptions& options) {
+  return (!options.changed_after || entry.commit_time > *options.changed_after) &&
+         (!options.time_filter || options.time_filter->MatchesKey(entry.key)) &&
+         IsKeyInShard(entry.key, options.shard);
+}
+
+// Replaces the runs of `result` with one run of exactly the requested records.
+Status CutResult(ReadResult& result, const ReadOptions& options, CutMode mode) {
   auto decoded = DecodeRuns(result.runs, result.covered);
   if (!decoded) return decoded.error();
-  if (options.changed_after) {
+  if (mode == CutMode::kSelective) {
     std::erase_if(decoded->entries,
-                  [&](const Entry& entry) { return entry.commit_time <= *options.changed_after; });
+                  [&](const Entry& entry) { return !IsEntrySelected(entry, options); });
   }
   std::span<const Entry> entries = decoded->entries;
-  if (is_optional && CountRawBytes(entries) > kMaxCompressedCutBytes) return {};
+  if (mode == CutMode::kOptional && CountRawBytes(entries) > kMaxCompressedCutBytes) return {};
   if (const std::size_t count = CountRequestedEntries(entries, options); count < entries.size()) {
     if (options.reverse) {
       entries = entries.last(count);
@@ -94,10 +106,10 @@ Status CutResult(ReadResult& result, const ReadOptions& options, bool is_optiona
   result.runs.clear();
   if (!entries.empty()) {
     const std::size_t raw_bytes = CountRawBytes(entries);
-    const bool compresses =
-        options.is_for_storage || (raw_bytes >= kMinCompressedBytes &&
-                                   (raw_bytes <= kMaxCompressedCutBytes || options.changed_after) &&
-                                   !IsPointRead(result.covered));
+    const bool compresses = options.is_for_storage ||
+                            (raw_bytes >= kMinCompressedBytes &&
+                             (raw_bytes <= kMaxCompressedCutBytes || mode == CutMode::kSelective) &&
+                             !IsPointRead(result.covered));
     const BlockCodec codec = compresses ? kStoredCodec : BlockCodec::kNone;
     result.runs.push_back(options.includes_commit_times
                               ? EncodeRunWithTimes(result.covered, entries, {.codec = codec})
@@ -132,19 +144,23 @@ void RunReadStep(StoreContext& context, State state, Step step, Done done) {
       });
 }
 
-// Reduces `result` to the changed records, on a worker thread unless `is_small`.
-void CutChangedRecords(StoreContext& context, ReadResult result, const ReadOptions& options,
-                       bool is_small, Callback<Result<ReadResult>> done) {
-  const ReadOptions cut_options{.reverse = options.reverse,
-                                .limit = options.limit,
-                                .is_for_storage = options.is_for_storage,
-                                .includes_commit_times = options.includes_commit_times,
-                                .changed_after = options.changed_after};
-  const auto cut = [cut_options, is_small](ReadResult& state, IoMode mode) -> Status {
-    if (mode == IoMode::kCachedOnly && !is_small) return {StatusCode::kUnavailable, "not cut"};
-    return CutResult(state, cut_options, /*is_optional=*/false);
+// Reduces `result` to the selected records. Unless `is_small`, a query worker does that, so that
+// the disk reads of small requests do not queue behind it.
+void CutSelectedRecords(StoreContext& context, ReadResult result, ReadOptions options,
+                        bool is_small, Callback<Result<ReadResult>> done) {
+  options.admit_large_blocks = nullptr;  // Confined to the event loop.
+  auto cut = [result = std::move(result),
+              options = std::move(options)]() mutable -> Result<ReadResult> {
+    const Status status = CutResult(result, options, CutMode::kSelective);
+    if (!status.ok()) return MakeError(status);
+    return std::move(result);
   };
-  RunReadStep(context, std::move(result), cut, std::move(done));
+  auto finish = [&context, done = std::move(done)](Result<ReadResult> selected) mutable {
+    if (!selected) context.ReportIfCorrupt(selected.error());
+    done(std::move(selected));
+  };
+  if (is_small) return finish(cut());
+  context.RunJob(WorkClass::kQuery, std::move(cut), std::move(finish));
 }
 
 // FetchRuns, after a query worker has read what is cached. It leaves any error to FetchRuns.
@@ -177,27 +193,31 @@ void ReadSources(StoreContext& context, std::span<const ReadSource> sources, con
   const bool is_cut = can_decode && !is_whole_scan &&
                       (fetch.inner_raw_bytes() <= kMaxCutInnerBytes ||
                        (options.limit != 0 && options.limit <= kMaxCutRecords));
-  if (is_cut || options.changed_after) fetch.DisableLeafCompression();
+  const bool is_selective =
+      options.changed_after ||
+      (options.time_filter && HasSparseMatches(sources, plan.covered, *options.time_filter));
+  if (is_cut || is_selective) fetch.DisableLeafCompression();
   const bool may_cut = can_decode && is_whole_scan && plan.covered == range &&
                        fetch.inner_raw_bytes() <= kMaxCompressedCutBytes / 2;
   const bool is_stopped_by_limit = is_cut && options.limit != 0 && plan.covered != range;
-  const bool is_small = fetch.raw_bytes() <= kMaxInlineChangedBytes;
+  const bool is_small = fetch.raw_bytes() <= kMaxInlineSelectedBytes;
   const auto fetch_runs =
       options.has_low_priority && !can_decode ? FetchRunsAtLowPriority : FetchRuns;
   fetch_runs(
       context, std::move(fetch), filter,
-      [&context, plan = std::move(plan), options, is_small, is_cut, may_cut, is_stopped_by_limit,
-       done = std::move(done)](Result<std::vector<BlockRun>> runs) mutable {
+      [&context, plan = std::move(plan), options, is_selective, is_small, is_cut, may_cut,
+       is_stopped_by_limit, done = std::move(done)](Result<std::vector<BlockRun>> runs) mutable {
         if (!runs) return done(MakeError(runs.error()));
         ReadResult result{std::move(plan.covered), std::move(*runs), std::move(plan.cut_keys)};
         result.examined_bytes = CountBlockBytes(result.runs);
-        if (options.changed_after) {
-          return CutChangedRecords(context, std::move(result), options, is_small, std::move(done));
+        if (is_selective) {
+          return CutSelectedRecords(context, std::move(result), options, is_small, std::move(done));
         }
         const bool must_cut = is_cut || IsOversized(result.runs, options);
-        const Status status = must_cut || (may_cut && CountBlockBytes(result.runs) > kMaxUncutBytes)
-                                  ? CutResult(result, options, /*is_optional=*/!must_cut)
-                                  : Status::Ok();
+        const Status status =
+            must_cut || (may_cut && CountBlockBytes(result.runs) > kMaxUncutBytes)
+                ? CutResult(result, options, must_cut ? CutMode::kRequired : CutMode::kOptional)
+                : Status::Ok();
         if (!status.ok()) return done(MakeError(context.ReportIfCorrupt(status)));
         if (is_stopped_by_limit && result.runs.empty())
           context.ReportErasedSpan(result.covered.low);
@@ -258,8 +278,9 @@ void ReadTables(StoreContext& context, std::vector<const TableRef*> tables, cons
                if (options.changed_after) {
                  *sources = SelectChangedBlocks(*sources, lookahead, *options.changed_after);
                }
-               if (options.shard.count > 1) {
-                 *sources = SelectShardBlocks(*sources, lookahead, options.shard);
+               if (options.shard.count > 1 || options.time_filter) {
+                 *sources =
+                     SelectBlocksByKey(*sources, lookahead, options.shard, options.time_filter);
                }
                ApplyFiltersToPointRead(lookahead, *sources);
                ReadSources(context, *sources, lookahead, filter, options, std::move(done));

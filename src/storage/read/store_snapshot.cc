@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "storage/read/age_estimate.h"
+#include "storage/read/changed_blocks.h"
 #include "storage/read/median.h"
 #include "storage/read/range_read.h"
 
@@ -34,15 +35,14 @@ void StoreSnapshot::Read(const KeyRange& range, const ReadOptions& options,
   StoreContext* const context = context_.lock().get();
   if (context == nullptr) return;
   KeyRange selected_range = range;
-  std::vector<const TableRef*> tables =
-      SelectTables(selected_range, options.reverse, kMaxTablesPerRead, options.changed_after);
+  std::vector<const TableRef*> tables = SelectTables(selected_range, options, kMaxTablesPerRead);
   ReadTables(*context, std::move(tables), selected_range, filter_, options, std::move(done));
 }
 
 void StoreSnapshot::FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done) {
   KeyRange selected_range = range;
   const std::vector<const TableRef*> tables =
-      SelectTables(selected_range, /*reverse=*/false, std::numeric_limits<std::size_t>::max());
+      SelectTables(selected_range, {}, std::numeric_limits<std::size_t>::max());
   StoreContext* const context = context_.lock().get();
   if (context != nullptr) FindMedianKey(*context, tables, range, filter_, std::move(done));
 }
@@ -53,14 +53,15 @@ void StoreSnapshot::EstimateOlderRecords(Timestamp time, TimePoint deadline,
   if (context == nullptr) return;
   const auto select_tables = [snapshot = std::make_shared<const StoreSnapshot>(*this)](
                                  KeyRange& range, std::size_t max_count) {
-    return snapshot->SelectTables(range, /*reverse=*/false, max_count);
+    return snapshot->SelectTables(range, {}, max_count);
   };
   storage::EstimateOlderRecords(*context, select_tables, filter_, time, deadline, std::move(done));
 }
 
-std::vector<const TableRef*> StoreSnapshot::SelectTables(
-    KeyRange& range, bool reverse, std::size_t max_count,
-    std::optional<CommitTime> changed_after) const {
+std::vector<const TableRef*> StoreSnapshot::SelectTables(KeyRange& range,
+                                                         const ReadOptions& options,
+                                                         std::size_t max_count) const {
+  const bool reverse = options.reverse;
   const auto begin = std::partition_point(
       partitions_.begin(), partitions_.end(),
       [&](const PinnedPartition& partition) { return partition.range.high <= range.low; });
@@ -70,7 +71,7 @@ std::vector<const TableRef*> StoreSnapshot::SelectTables(
   std::vector<const TableRef*> tables;
   for (std::ptrdiff_t index = 0; index < end - begin; ++index) {
     const PinnedPartition& partition = reverse ? end[-1 - index] : begin[index];
-    if (changed_after && partition.GetMaxCommitTime() <= *changed_after) continue;
+    if (options.changed_after && partition.GetMaxCommitTime() <= *options.changed_after) continue;
     if (tables.size() >= max_count) {
       range = reverse ? KeyRange{partition.range.high, range.high}
                       : KeyRange{range.low, partition.range.low};
@@ -80,7 +81,10 @@ std::vector<const TableRef*> StoreSnapshot::SelectTables(
       tables.push_back(&*partition.memtable);
     }
     for (const Run& run : partition.runs->runs()) {
-      for (const TableRef& table : run.FindOverlappingTables(range)) tables.push_back(&table);
+      for (const TableRef& table : run.FindOverlappingTables(range)) {
+        if (!options.time_filter || !IsTableExcluded(table, *options.time_filter))
+          tables.push_back(&table);
+      }
     }
   }
   return tables;

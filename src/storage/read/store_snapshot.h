@@ -40,9 +40,10 @@ class StoreSnapshot final : public RangeSnapshot {
 
   // Returns the tables that overlap `range`, newest first within each partition. Once it has
   // `max_count` tables it stops at a partition boundary, and shortens `range` to that boundary.
-  // It skips the partitions that have not changed after `changed_after`, if that is set.
-  std::vector<const TableRef*> SelectTables(KeyRange& range, bool reverse, std::size_t max_count,
-                                            std::optional<CommitTime> changed_after = {}) const;
+  // It skips what options.changed_after and options.time_filter exclude, and follows
+  // options.reverse.
+  std::vector<const TableRef*> SelectTables(KeyRange& range, const ReadOptions& options,
+                                            std::size_t max_count) const;
 
   const std::weak_ptr<StoreContext> context_;
   KeyFilter filter_;

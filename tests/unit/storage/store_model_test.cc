@@ -18,8 +18,9 @@ constexpr std::uint64_t kRouteCount = 3;
 
 class ModelRun {
  public:
-  explicit ModelRun(std::uint64_t seed)
-      : random_(seed),
+  ModelRun(std::uint64_t seed, bool filters_times)
+      : filters_times_(filters_times),
+        random_(seed),
         commit_random_(~seed),
         time_count_(4 << DrawBelow(8)),
         harness_(DrawOptions(), seed) {
@@ -280,6 +281,26 @@ class ModelRun {
     EXPECT_EQ(harness_.ScanSnapshot(*pinned.snapshot, pinned.range, options).value(),
               pinned.expected);
     CheckCommitTimes(pinned, options);
+    if (filters_times_) CheckTimeFilter(pinned, options);
+  }
+  // The result is unspecified for the keys that the filter does not match.
+  void CheckTimeFilter(const PinnedRange& pinned, ReadOptions options) {
+    const Timestamp since(std::chrono::seconds(DrawBelow(time_count_)));
+    const Timestamp until = since + std::chrono::seconds(DrawBelow(2 << DrawBelow(9)));
+    options.time_filter = {since, until};
+    options.stripe_bytes = DrawBelow(2) * options.max_bytes;
+    if (DrawBelow(3) == 0) options.changed_after = DrawBelow(latest_commit_time_ + 1);
+    const auto is_unmatched = [&](const auto& record) {
+      const auto decoded = DecodeKey(record.first);
+      return !decoded || decoded->time < since || decoded->time >= until;
+    };
+    RecordMap records = harness_.ScanSnapshot(*pinned.snapshot, pinned.range, options).value();
+    std::erase_if(records, is_unmatched);
+    RecordMap expected = pinned.expected;
+    std::erase_if(expected, [&](const auto& record) {
+      return is_unmatched(record) || pinned.commit_times.at(record.first) <= options.changed_after;
+    });
+    EXPECT_EQ(records, expected);
   }
   // Reads the times of all records, and then the records that changed after one of those times.
   void CheckCommitTimes(const PinnedRange& pinned, ReadOptions options) {
@@ -309,6 +330,7 @@ class ModelRun {
                        : ClipRecords(model_.records, range).size() < 2);
   }
 
+  const bool filters_times_;
   std::mt19937_64 random_;
   std::mt19937_64 commit_random_;  // Separate, so that commit times do not alter the steps.
   CommitTime latest_commit_time_ = 0;
@@ -323,12 +345,13 @@ class ModelRun {
 
 class StoreModelTest : public testing::TestWithParam<int> {};
 
-SimulatedWorld::ProbeCounts RunSeeds(int first_seed, int seed_count, bool puts_blocks) {
+SimulatedWorld::ProbeCounts RunSeeds(int first_seed, int seed_count, bool puts_blocks,
+                                     bool filters_times = false) {
   SimulatedWorld::ProbeCounts probe_counts;
   for (int seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure();
        ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    ModelRun run(seed);
+    ModelRun run(seed, filters_times);
     run.RunSteps(puts_blocks);
     for (const auto& [name, count] : run.probe_counts()) probe_counts[name] += count;
   }
@@ -341,6 +364,11 @@ TEST_P(StoreModelTest, MatchesModelWithPutBlocks) {
       RunSeeds(GetParam() * kSeedCount, kSeedCount, /*puts_blocks=*/true);
   EXPECT_GT(probe_counts["test.range_was_empty"], 0);
   EXPECT_GT(probe_counts["storage.blocks_put_above_entries"], 0);
+}
+
+TEST_P(StoreModelTest, MatchesModelWithTimeFilters) {
+  constexpr int kSeedCount = 3;
+  RunSeeds(GetParam() * kSeedCount, kSeedCount, /*puts_blocks=*/true, /*filters_times=*/true);
 }
 
 TEST_P(StoreModelTest, MatchesModelThroughFaults) {
