@@ -1,6 +1,7 @@
 #include "cluster_report/report_collection.h"
 
 #include <algorithm>
+#include <cmath>
 #include <iterator>
 #include <memory>
 #include <set>
@@ -15,6 +16,9 @@ using namespace std::chrono_literals;
 // Gossip is only a hint, so a node that it calls down is asked too, but delays the report less.
 constexpr Duration kDownNodeReportTimeout = 250ms;
 constexpr Duration kRelayInterval = 400ms;
+// A node that opened a TLS connection to each of hundreds of others would spend the timeout on
+// their handshakes, and delay its own requests meanwhile.
+constexpr std::size_t kMaxNewConnections = 64;
 
 // The control lane usually has a connection already, but a bucket list can be large.
 Lane SelectLane(const wire::NodeReportRequest& request) {
@@ -32,11 +36,13 @@ class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
         done_(std::move(done)) {}
 
   void SendRequests(const std::map<NodeId, wire::NodeReportRequest>& requests) {
+    const std::map<NodeId, const Peer*> relays = SelectFirstRelays(requests);
     for (const auto& [id, request] : requests) {
       const auto node = context_.membership.nodes().find(id);
       if (node == context_.membership.nodes().end()) continue;
       pending_[id].request = request;
-      CallNode(id, node->second.peer,
+      const auto relay = relays.find(id);
+      CallNode(id, relay == relays.end() ? node->second.peer : *relay->second,
                node->second.up ? timeout_ : std::min(timeout_, kDownNodeReportTimeout));
     }
     FinishIfComplete();
@@ -46,13 +52,40 @@ class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
   struct PendingReport {
     wire::NodeReportRequest request;
     std::size_t call_count = 0;
+    bool is_called_directly = false;
     bool is_retried = false;
     std::set<NodeId> relays;
   };
 
+  // Returns nothing unless `requests` need over kMaxNewConnections. Then each run of about sqrt(N)
+  // nodes in id order is reached through its first, so all collections use the same connections.
+  std::map<NodeId, const Peer*> SelectFirstRelays(
+      const std::map<NodeId, wire::NodeReportRequest>& requests) const {
+    if (requests.size() <= kMaxNewConnections || timeout_ <= 2 * kRelayInterval) return {};
+    const auto& nodes = context_.membership.nodes();
+    const auto run_length = static_cast<std::size_t>(std::sqrt(nodes.size()));
+    std::map<NodeId, const Peer*> relays;
+    const Peer* relay = nullptr;
+    std::size_t index = 0;
+    for (const auto& [id, node] : nodes) {
+      if (index++ % run_length == 0) relay = nullptr;
+      if (!node.up || node.mode != NodeMode::kActive || id == context_.membership.self().peer.id)
+        continue;
+      if (relay == nullptr) relay = &node.peer;
+      const auto request = requests.find(id);
+      if (request != requests.end() && SelectLane(request->second) == Lane::kControl &&
+          !context_.transport.GetHandshakeTime(node.peer)) {
+        relays[id] = relay;
+      }
+    }
+    if (relays.size() <= kMaxNewConnections) relays.clear();
+    return relays;
+  }
+
   void CallNode(NodeId subject, const Peer& recipient, Duration timeout) {
     PendingReport& pending = pending_.at(subject);
     ++pending.call_count;
+    pending.is_called_directly |= recipient.id == subject;
     pending.request.set_relay_to(recipient.id == subject ? 0 : ToInteger(subject));
     context_.transport.Call(
         recipient, MessageType::kNodeReport, pending.request, {SelectLane(pending.request)},
@@ -60,8 +93,19 @@ class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
         [self = shared_from_this(), subject, recipient,
          deadline = context_.runtime.Now() + timeout](const Result<Incoming>& reply) {
           if (!reply && recipient.id == subject) self->RetryOnce(recipient, deadline);
+          if (!reply) self->CallDirectlyOnce(subject);
           self->RecordReply(subject, reply);
         });
+  }
+
+  void CallDirectlyOnce(NodeId subject) {
+    const auto pending = pending_.find(subject);
+    const auto node = context_.membership.nodes().find(subject);
+    const Duration timeout = deadline_ - context_.runtime.Now();
+    if (pending != pending_.end() && !pending->second.is_called_directly &&
+        node != context_.membership.nodes().end() && timeout > Duration::zero()) {
+      CallNode(subject, node->second.peer, timeout);
+    }
   }
 
   // A connection from before the node's last reboot is reset at its first use.
@@ -97,7 +141,9 @@ class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
   // A leader is connected to its followers, and every node to its successor in id order.
   void StartRelayRound() {
     if (context_.runtime.Now() >= deadline_) return;
-    ++relay_round_count_;
+    if (++relay_round_count_ > 1 && pending_.size() <= kMaxNewConnections) {
+      for (const auto& [id, pending] : pending_) CallDirectlyOnce(id);
+    }
     for (const auto& [group, route] : context_.membership.groups()) {
       for (const Peer& member : route.members) {
         TryRelay(member.id, route.leader);

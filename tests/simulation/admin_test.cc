@@ -151,6 +151,29 @@ TEST_F(AdminTest, StatusCountsNodesWhoseFirstPacketIsSlowAsUp) {
   EXPECT_EQ(status["groups_unavailable"], 0);
 }
 
+TEST_F(AdminTest, StatusOfALargeClusterOpensFewConnectionsAndOutlastsASilentRelay) {
+  constexpr std::size_t kNodeCount = 100;
+  cluster_.emplace(SimClusterOptions{
+      .node_count = kNodeCount,
+      .configure_node = [](NodeOptions& options) { options.uses_membership_lease = false; }});
+  ASSERT_TRUE(cluster_->Initialize().ok());
+  cluster_->world().RunFor(seconds(4));
+  std::map<NodeId, std::size_t> indexes;
+  for (std::size_t index = 0; index < kNodeCount; ++index)
+    indexes[cluster_->node(index)->context().membership.self().peer.id] = index;
+  const std::size_t first_relay = indexes.begin()->second;
+  const std::size_t collector = kNodeCount - (first_relay == kNodeCount - 1 ? 2 : 1);
+  client_ = &cluster_->AddClient({.seeds = {cluster_->machine(collector).address()}});
+  const Transport& transport = cluster_->node(collector)->context().transport;
+  const std::uint64_t connection_count = transport.GetStats().open_connections;
+
+  EXPECT_EQ(RunCommand("status")["nodes_up"], kNodeCount);
+  EXPECT_LE(transport.GetStats().open_connections, connection_count + 20);
+
+  cluster_->machine(first_relay).Pause();
+  EXPECT_EQ(RunCommand("status")["nodes_up"], kNodeCount - 1);
+}
+
 TEST_F(AdminTest, VerifyPassesWhileBucketsSplitAndMove) {
   StartCluster(5);
   const json handoffs_before = RunCommand("status")["handoffs"];
