@@ -13,6 +13,7 @@ from pathlib import Path
 
 from fleet.client_role import ClientRole
 from fleet.machine import Fleet, MachineRun
+from fleet.path_warm_up import warm_up_paths
 from fleet.scenario import read_variants
 from fleet.server_role import ServerRole
 from fleet.timetable import Timetable, sleep_until
@@ -61,6 +62,9 @@ def execute_run(run: MachineRun, scenario_path: Path, variant: str) -> None:
         {"host": run.host, "role": role, "build": run.build_directory.name, "variant": variant,
          "start": run.timetable.start, "server_count": len(run.fleet.servers)}))
     sleep_until(run.timetable.start)
+    hosts = [*run.fleet.servers, *run.fleet.writers, *run.fleet.dispatchers]
+    threading.Thread(target=warm_up_paths, daemon=True,
+                     args=(run.host, hosts, run.fleet.port, run.timetable)).start()
     with ((run.output_directory / "progress.txt").open("a") as log, redirect_stderr(log),
           closing(run), log_failure("the run")):
         if role == "server":

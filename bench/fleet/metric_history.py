@@ -20,6 +20,7 @@ _GAUGES = ("connections", "loop_busy_ratio", "loop_queue_delay_seconds")
 _COUNTER_SUFFIXES = ("_total", "_count", "_sum", "_cpu_seconds")
 _USAGE_COLUMNS = ("busy_percent", "steal_percent", "packets", "retransmissions", "sockets")
 _MIN_LISTED_RATE = 0.05
+_EVENT_PATTERN = re.compile(r"placement_|handoffs_|leadership_|elections|broadcasts")
 
 # By series and interval: a counter's increase per second, a gauge's last value, or None if the
 # node did not answer.
@@ -99,6 +100,14 @@ def _list_metric_rows(histories: Sequence[History], interval_count: int) -> list
             if name in _GAUGES or max(column[name] for column in columns) >= _MIN_LISTED_RATE]
 
 
+def _list_event_rows(histories: Sequence[History], interval_count: int) -> list[list[str]]:
+    names = sorted(filter(_EVENT_PATTERN.match, set[str]().union(*histories)))
+    return [[f"all servers, in {INTERVAL_SECONDS} s: {name}",
+             *(str(round(INTERVAL_SECONDS * sum(history[name][index] or 0
+                                                for history in histories if name in history)))
+               for index in range(interval_count))] for name in names]
+
+
 def print_history(run: RunResult, phase: TrafficPhase, timeline: Sequence[Json]) -> None:
     histories = list(map(json.loads, run.read_files(f"{phase.traffic.name}.history.json")))
     interval_count = _count_intervals(phase)
@@ -106,4 +115,5 @@ def print_history(run: RunResult, phase: TrafficPhase, timeline: Sequence[Json])
                 *(str(index * INTERVAL_SECONDS) for index in range(interval_count))],
                [*_list_client_rows(phase, timeline), *_list_usage_rows(run, phase, "server"),
                 *_list_usage_rows(run, phase, "writer"),
-                *_list_metric_rows(histories, interval_count)])
+                *_list_metric_rows(histories, interval_count),
+                *_list_event_rows(histories, interval_count)])

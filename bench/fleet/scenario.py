@@ -56,6 +56,7 @@ class Traffic:
     steady_seconds: int = 60
     cooldown_seconds: int = 0
     resend_seconds: int = 15  # For pending requests to end and failed inserts to be repeated.
+    warms_up_paths: bool = False  # Before the cold start and each fault. See path_warm_up.py.
     watched_route: int | None = None  # The report shows how many groups own its tail.
     faults: list[Fault] = field(default_factory=list)
     commands: list[SideCommand] = field(default_factory=list)

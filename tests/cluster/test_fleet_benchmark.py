@@ -30,6 +30,7 @@ cold_start_seconds = 1
 steady_seconds = 3
 cooldown_seconds = 4
 resend_seconds = 8
+warms_up_paths = true
 watched_route = 1
 faults = [{ name = "crash", kind = "crash", zone = 1, at_seconds = 6, duration_seconds = 1 }]
 commands = [{ name = "scan", arguments = "scan --from R{index} --to S --limit 1", at_seconds = 1 }]
