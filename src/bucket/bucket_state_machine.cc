@@ -71,11 +71,11 @@ void BucketStateMachine::Open(const std::string& directory, const std::string& m
 }
 
 void BucketStateMachine::CreateCheckpoint(Callback<Result<Checkpoint>> done) {
-  state_.store->CreateCheckpoint([message = EncodeState(state_),
+  state_.store->CreateCheckpoint([encoded_state = EncodeState(state_),
                                   done = std::move(done)](Result<Checkpoint> checkpoint) mutable {
     if (checkpoint) {
-      message.set_store_manifest(std::move(checkpoint->manifest));
-      checkpoint->manifest = message.SerializeAsString();
+      checkpoint->manifest =
+          AppendStoreManifest(std::move(encoded_state), std::move(checkpoint->manifest));
     }
     done(std::move(checkpoint));
   });

@@ -199,7 +199,8 @@ Result<ReadableStore> PrepareReadableStore(const std::string& manifest,
     const Status status = PartitionInspector(partition, store).Inspect();
     if (!status.ok()) return MakeError(status);
   }
-  store.manifest = storage::EncodeCheckpoint(state->partitions).manifest;
+  store.manifest =
+      storage::EncodeCheckpoint(storage::PartitionMap(state->partitions).PinAllRuns()).manifest;
   return store;
 }
 

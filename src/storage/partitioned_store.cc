@@ -332,7 +332,7 @@ void PartitionedStore::FreezeMemtable(Partition& partition, RunSequence sequence
 void PartitionedStore::FreezeMemtables() {
   flusher_.AddTables(loaded_run_.Seal());
   const RunSequence sequence = partitions_.AllocateSequence();
-  for (Partition& partition : partitions_.GetAll()) FreezeMemtable(partition, sequence);
+  for (Partition* partition : partitions_.ListUnfrozen()) FreezeMemtable(*partition, sequence);
   arena_ = CreateArena();
 }
 

@@ -14,6 +14,7 @@ namespace {
 // Each logged cluster version adds one, which keeps out the releases that would drop its fields.
 constexpr std::uint32_t GetFormatVersion(ClusterVersion version) { return 3 + ToInteger(version); }
 constexpr std::uint32_t kCheckpointFormatVersion = GetFormatVersion(kLatestClusterVersion);
+constexpr std::size_t kBucketFieldBytes = 40;  // An estimate, without the bounds.
 
 void EncodeHandoffs(const GroupState& state, wire::BucketCheckpoint& checkpoint) {
   checkpoint.set_last_attempt(state.last_attempt);
@@ -78,17 +79,13 @@ void DecodeHandoffs(const wire::BucketCheckpoint& checkpoint, GroupState& state)
   }
 }
 
-// Most neighbors have the same gaps.
-void EncodeClockGaps(const GroupState& state, wire::BucketCheckpoint& checkpoint) {
-  wire::BucketCheckpoint::ClockGaps* message = nullptr;
-  for (const OwnedBucket& bucket : state.buckets.GetAll()) {
-    const std::vector<CommitTime>& bounds = bucket.clock_gaps.bounds();
-    if (message == nullptr || !std::ranges::equal(bounds, message->bounds())) {
-      message = checkpoint.add_clock_gaps();
-      message->mutable_bounds()->Add(bounds.begin(), bounds.end());
-    }
-    message->set_bucket_count(message->bucket_count() + 1);
-  }
+// Appends the gaps of the next bucket. Most neighbors have the same.
+void EncodeClockGaps(const OwnedBucket& bucket, wire::BucketCheckpoint& checkpoint) {
+  const std::vector<CommitTime>& bounds = bucket.clock_gaps.bounds();
+  auto& messages = *checkpoint.mutable_clock_gaps();
+  if (messages.empty() || !std::ranges::equal(bounds, messages.rbegin()->bounds()))
+    messages.Add()->mutable_bounds()->Add(bounds.begin(), bounds.end());
+  messages.rbegin()->set_bucket_count(messages.rbegin()->bucket_count() + 1);
 }
 
 void DecodeClockGaps(const wire::BucketCheckpoint& checkpoint, GroupState& state) {
@@ -128,17 +125,24 @@ RetentionState DecodeRetention(const wire::Retention& message) {
           message.setting_text()};
 }
 
-wire::BucketCheckpoint EncodeState(const GroupState& state) {
+// Concatenated messages parse as their union, so no bucket needs an allocation of its own.
+std::string EncodeState(const GroupState& state) {
+  std::string bytes;
+  bytes.reserve(2 * state.buckets.bound_bytes() + kBucketFieldBytes * state.buckets.size());
+  wire::BucketCheckpoint single_bucket;
+  wire::Bucket& descriptor = *single_bucket.add_buckets();
   wire::BucketCheckpoint checkpoint;
   checkpoint.set_format_version(GetFormatVersion(state.cluster_version));
   checkpoint.set_cluster_version(ToInteger(state.cluster_version));
   for (const OwnedBucket& bucket : state.buckets.GetAll()) {
-    ToWire(bucket.descriptor, *checkpoint.add_buckets());
+    ToWire(bucket.descriptor, descriptor);
+    single_bucket.AppendToString(&bytes);
     EncodeRemovals(bucket.removals.removals(), *checkpoint.mutable_removals());
-    if (state.commit_time != 0) checkpoint.add_untracked_times(bucket.untracked_time);
+    if (state.commit_time == 0) continue;
+    checkpoint.add_untracked_times(bucket.untracked_time);
+    EncodeClockGaps(bucket, checkpoint);
   }
   checkpoint.set_commit_time(state.commit_time);
-  if (state.commit_time != 0) EncodeClockGaps(state, checkpoint);
   checkpoint.set_past_cutoff_us(state.past_cutoff_us);
   EncodeBuckets(state.withheld.buckets(), *checkpoint.mutable_withheld());
   checkpoint.set_recovering(state.recovering);
@@ -158,7 +162,15 @@ wire::BucketCheckpoint EncodeState(const GroupState& state) {
   checkpoint.set_handoffs(state.counters.handoffs);
   checkpoint.set_moved_bytes(state.counters.moved_bytes);
   checkpoint.set_ingested_bytes(state.counters.ingested_bytes);
-  return checkpoint;
+  checkpoint.AppendToString(&bytes);
+  return bytes;
+}
+
+std::string AppendStoreManifest(std::string encoded_state, std::string store_manifest) {
+  wire::BucketCheckpoint checkpoint;
+  checkpoint.set_store_manifest(std::move(store_manifest));
+  checkpoint.AppendToString(&encoded_state);
+  return encoded_state;
 }
 
 Result<std::string> DecodeState(const std::string& manifest, GroupState& state) {

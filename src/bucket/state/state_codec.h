@@ -14,8 +14,9 @@ std::vector<BucketDescriptor> DecodeBuckets(const WireBuckets& messages);
 wire::Retention EncodeRetention(const RetentionState& retention);
 RetentionState DecodeRetention(const wire::Retention& message);
 
-// Encodes everything but the records. The caller adds the store's manifest.
-wire::BucketCheckpoint EncodeState(const GroupState& state);
+// Returns a serialized BucketCheckpoint, which lacks only the store's manifest.
+std::string EncodeState(const GroupState& state);
+std::string AppendStoreManifest(std::string encoded_state, std::string store_manifest);
 // Fills a new `state`, except for its store, from a serialized BucketCheckpoint or the empty
 // string. Returns the store's manifest.
 Result<std::string> DecodeState(const std::string& manifest, GroupState& state);

@@ -22,16 +22,16 @@ Timestamp DecodeTime(std::int64_t time_us) { return Timestamp(Timestamp::duratio
 
 class ManifestEncoder {
  public:
-  void AddPartition(const PartitionRuns& partition) {
+  void AddPartition(std::string_view low, const RunList& runs) {
     Manifest::Partition& encoded = *manifest_.add_partitions();
-    encoded.set_low(partition.range.low);
-    for (const Run& run : partition.runs->runs()) {
+    encoded.set_low(low.data(), low.size());
+    for (const Run& run : runs.runs()) {
       for (const TableRef& table : run.tables) {
         Manifest::TableRef& reference = *encoded.add_tables();
         reference.set_run_sequence(run.sequence);
         reference.set_table_index(AddTable(*table.table));
-        EncodeBound(table.clip.low, partition.range.low, *reference.mutable_low());
-        EncodeBound(table.clip.high, partition.range.low, *reference.mutable_high());
+        EncodeBound(table.clip.low, low, *reference.mutable_low());
+        EncodeBound(table.clip.high, low, *reference.mutable_high());
         reference.set_raw_bytes(table.raw_bytes);
         reference.set_erased_slots((~table.filter.slots).bits());
         if (table.filter.min_time != Timestamp::min()) {
@@ -174,9 +174,13 @@ Status ReconcileDirectory(FileSystem& file_system, const std::string& directory,
 
 }  // namespace
 
-Checkpoint EncodeCheckpoint(const std::vector<PartitionRuns>& partitions) {
+Checkpoint EncodeCheckpoint(const PinnedPartitions& partitions) {
   ManifestEncoder encoder;
-  for (const PartitionRuns& partition : partitions) encoder.AddPartition(partition);
+  std::string_view low_bounds = partitions.low_bounds;
+  for (const auto& [low_bytes, runs] : partitions.entries) {
+    encoder.AddPartition(low_bounds.substr(0, low_bytes), *runs);
+    low_bounds.remove_prefix(low_bytes);
+  }
   return encoder.Finish();
 }
 

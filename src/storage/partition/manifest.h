@@ -16,7 +16,7 @@ struct StoredState {
 };
 
 // Every table of `partitions` must be on disk.
-Checkpoint EncodeCheckpoint(const std::vector<PartitionRuns>& partitions);
+Checkpoint EncodeCheckpoint(const PinnedPartitions& partitions);
 
 // Returns a checkpoint that pins `files`.
 Checkpoint MakeCheckpoint(std::string manifest, SegmentFiles files);

@@ -72,6 +72,14 @@ std::vector<Partition*> PartitionMap::ListBatchFrom(const std::string& key) {
   return batch;
 }
 
+std::vector<Partition*> PartitionMap::ListUnfrozen() {
+  std::vector<Partition*> unfrozen;
+  for (auto& [low, partition] : partitions_) {
+    if (!partition.memtable.empty()) unfrozen.push_back(&MarkForRecount(partition));
+  }
+  return unfrozen;
+}
+
 void PartitionMap::VisitTables(const KeyRange& range,
                                const std::function<void(const TableRef&)>& visit) {
   for (const Partition& partition : FindOverlapping(range)) {
@@ -122,10 +130,13 @@ std::uint64_t PartitionMap::EstimateBytes(const KeyRange& range) {
   return raw_bytes;
 }
 
-std::vector<PartitionRuns> PartitionMap::PinAllRuns() {
-  std::vector<PartitionRuns> pinned;
-  pinned.reserve(partitions_.size());
-  for (Partition& partition : GetAll()) pinned.push_back({partition.range, partition.PinRuns()});
+PinnedPartitions PartitionMap::PinAllRuns() {
+  PinnedPartitions pinned;
+  pinned.entries.reserve(partitions_.size());
+  for (auto& [low, partition] : partitions_) {
+    pinned.low_bounds += low;
+    pinned.entries.push_back({low.size(), partition.PinRuns()});
+  }
   return pinned;
 }
 

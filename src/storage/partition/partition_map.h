@@ -25,6 +25,16 @@ struct PartitionRuns {
   std::shared_ptr<const RunList> runs;
 };
 
+// The runs of all partitions at one instant, in ascending order, with no allocation for each.
+struct PinnedPartitions {
+  struct Entry {
+    std::size_t low_bytes;
+    std::shared_ptr<const RunList> runs;
+  };
+  std::string low_bounds;  // Concatenated.
+  std::vector<Entry> entries;
+};
+
 // Invariant: every memtable key and every clip lies inside `range`.
 class Partition {
  public:
@@ -82,6 +92,8 @@ class PartitionMap {
   }
   // Returns the partition of `key` and as many successors as the event loop can inspect at once.
   std::vector<Partition*> ListBatchFrom(const std::string& key);
+  // Returns the partitions whose memtable is not empty.
+  std::vector<Partition*> ListUnfrozen();
   // Calls `visit` for each table reference that overlaps `range`.
   void VisitTables(const KeyRange& range, const std::function<void(const TableRef&)>& visit);
 
@@ -96,7 +108,7 @@ class PartitionMap {
 
   // For all keys, it visits only the partitions that were accessed since the previous such call.
   std::uint64_t EstimateBytes(const KeyRange& range);
-  std::vector<PartitionRuns> PinAllRuns();
+  PinnedPartitions PinAllRuns();
 
  private:
   Partition& MarkForRecount(Partition& partition) {
