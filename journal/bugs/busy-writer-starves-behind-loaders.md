@@ -1,11 +1,23 @@
-# busy-writer-starves-behind-loaders: A busy client's single inserts are queued as bulk writes, and fail beside a bulk load (open)
+# busy-writer-starves-behind-loaders: A busy client's single inserts waited for credits behind bulk loads
 
 **Found by** an independent model-run test of 0.7.0.
 
 **Symptom.** 33 to 73% of one client's single inserts failed as `overloaded`, in three of three runs. The same inserts from 30 clients had 0.3% failures.
 
-**Cause.** A client treats a queue of over 32 KiB for one group (4 KiB once paced) as bulk, whatever its calls' sizes. It then sends nothing without a credit, and credits are granted in call order behind the loaders. The queue grows during that wait, so one brief delay keeps the client in the bulk class.
+**Cause.** A queue of over 32 KiB for one group (4 KiB once paced) needs a credit, whatever its calls' sizes, and credits were granted in call order behind the loaders' older writes.
+The queue grew during that wait, so one brief delay kept the client there. In a client with both kinds of write, the bulk writes could also spend the credit that the small ones had awaited.
 
-**Fix.** No fix was tried yet. The finder proposes to keep sending requests of 4 KiB while a credit is awaited, or to grant credits for small calls first.
+**Fix.** A call is small if all of it fits a request without a credit. Small calls have their own queue and their own credits, and a leader grants those first, up to three quarters of the bytes while bulk writes wait.
+They stay within the group's one limit, so no more is in progress than before. A leader of 0.7.0 ignores the flag.
 
-**Test.** None, since it needs saturated nodes. It shows when one client inserts 10,000 single records a second while 48 loaders saturate three nodes, which pause once for 0.25 s.
+**Not built.** Requests of 4 KiB while a credit is awaited, as the finder proposed: a paced client may send only one for each `retry_after`, which is about 20 records.
+
+| One client inserts 10,000 records/s beside 48 loaders, and three nodes pause for 0.25 s (one run each) | Before | After |
+|---|---|---|
+| Failed single inserts; those over 1 s | 26,885; 49,892 | 0; 0 |
+| The loaders' records: stored; refused | 7.96 million; 0.54 | 7.31; 0.68 |
+
+**Cost.** The loaders stored 8% less in that pair. An overload of single inserts is unchanged: `bench/overload.py --threads 3 --writers 6 --seconds 8 --factor 4 --initial-rate 100000`
+stored 223,000 and 158,000 a second before, and 214,000 and 226,000 after, alternately.
+
+**Tests.** `BusyWriterTest`, and `CreditPoolTest.SmallCallsPrecedeOlderBulkWritesWhichKeepAQuarter`.

@@ -34,7 +34,7 @@ void CallQueue::PushCall(Receiver& receiver, Mutations mutations, Done done, Dur
   std::unique_lock lock(mutex_);
   const Duration delay =
       (std::ssize(iterations_) - 1) * std::max(iteration_duration_, now - post_time_);
-  if (delay > max_delay || pending_mutation_count_ >= kMaxPendingMutations) {
+  if (delay > max_delay || IsFull(completion.mutation_count)) {
     refusals_.push_back(std::move(completion));
   } else {
     if (last_iteration_mutation_count_ >= kMaxMutationsPerIteration) {
@@ -44,6 +44,7 @@ void CallQueue::PushCall(Receiver& receiver, Mutations mutations, Done done, Dur
     const std::size_t mutation_count = ClampMutationCount(completion.mutation_count);
     last_iteration_mutation_count_ += mutation_count;
     pending_mutation_count_ += mutation_count;
+    if (mutation_count > kMaxSmallCallMutations) large_pending_mutation_count_ += mutation_count;
     iterations_.back().push_back({std::move(completion), std::move(mutations), now, caller_deadline,
                                   now + kMaxDelaysBeforeRefusal * max_delay});
   }
@@ -55,7 +56,25 @@ void CallQueue::PushCall(Receiver& receiver, Mutations mutations, Done done, Dur
 
 void CallQueue::FinishCall(std::size_t mutation_count) {
   --started_call_count_;
-  pending_mutation_count_ -= ClampMutationCount(mutation_count);
+  SubtractPendingMutations(mutation_count);
+}
+
+bool CallQueue::IsEmpty() {
+  const std::lock_guard lock(mutex_);
+  return iterations_.size() == 1 && iterations_.front().empty();
+}
+
+bool CallQueue::IsFull(std::size_t mutation_count) const {
+  const std::size_t pending_count = pending_mutation_count_;
+  return pending_count >= kMaxPendingMutations &&
+         (mutation_count > kMaxSmallCallMutations ||
+          pending_count >= large_pending_mutation_count_ + kSmallCallReserveMutations);
+}
+
+void CallQueue::SubtractPendingMutations(std::size_t mutation_count) {
+  mutation_count = ClampMutationCount(mutation_count);
+  pending_mutation_count_ -= mutation_count;
+  if (mutation_count > kMaxSmallCallMutations) large_pending_mutation_count_ -= mutation_count;
 }
 
 std::size_t CallQueue::ComputeCallLimit(Duration elapsed) const {
@@ -73,7 +92,7 @@ void CallQueue::RefuseOverdueCalls(TimePoint now) {
   std::vector<Call>& calls = iterations_.front();
   auto call = calls.begin();
   for (; call != calls.end() && call->refusal_time <= now; ++call) {
-    pending_mutation_count_ -= ClampMutationCount(call->completion.mutation_count);
+    SubtractPendingMutations(call->completion.mutation_count);
     refusals_.push_back(std::move(call->completion));
   }
   calls.erase(calls.begin(), call);

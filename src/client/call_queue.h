@@ -23,6 +23,9 @@ class CallQueue {
   // Bounds the calls that are queued or in progress, of all clients together. The loop starts
   // writes faster than it can expire them, so it would otherwise fall behind their deadlines.
   static constexpr std::size_t kMaxPendingMutations = 64 * kMaxMutationsPerIteration;
+  // Calls of up to kMaxSmallCallMutations may have this many even if larger ones fill that bound.
+  static constexpr std::size_t kSmallCallReserveMutations = kMaxPendingMutations / 16;
+  static constexpr std::size_t kMaxSmallCallMutations = 32;
   // Completing or expiring a call costs several times as much as starting it. So while this many
   // calls are in progress, each iteration delays the next by kPacingFactor times the time that it
   // took to start its calls. See journal/batch-admission.md.
@@ -72,6 +75,8 @@ class CallQueue {
   void StartCallsEarly();
   // Ends a call that Receiver::StartCall has received. Must run on the loop.
   void FinishCall(std::size_t mutation_count);
+  // Returns whether every call that was pushed has started or was refused.
+  bool IsEmpty();
   bool IsNearlyFull() const { return pending_mutation_count_ >= kMaxPendingMutations / 8 * 7; }
 
  private:
@@ -90,6 +95,8 @@ class CallQueue {
     TimePoint refusal_time;
   };
 
+  bool IsFull(std::size_t mutation_count) const;
+  void SubtractPendingMutations(std::size_t mutation_count);
   // These three require the lock. ComputeCallLimit returns how many calls may start, if the loop
   // took `elapsed` for the previous ones. TakeCalls returns whether calls remain.
   std::size_t ComputeCallLimit(Duration elapsed) const;
@@ -109,6 +116,7 @@ class CallQueue {
   std::unique_ptr<Timer> pacing_timer_;
 
   std::atomic<std::size_t> pending_mutation_count_ = 0;
+  std::atomic<std::size_t> large_pending_mutation_count_ = 0;  // A part of that.
   std::mutex mutex_;
   // The calls of each future iteration. All but the last are full, and there is always one.
   std::deque<std::vector<Call>> iterations_{1};

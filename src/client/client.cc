@@ -116,6 +116,8 @@ class Client::Implementation final : private client::CallQueue::Receiver {
 
   WorkerPool& consumers() { return io_thread_->consumers(); }
 
+  client::CallQueue& write_calls() { return io_thread_->write_calls(); }
+
   bool IsInForkedChild() const { return io_thread_->IsInForkedChild(); }
 
   void CheckMayBlock() const {
@@ -152,8 +154,8 @@ class Client::Implementation final : private client::CallQueue::Receiver {
   void SubmitWrite(client::CallQueue::Mutations mutations, client::CallQueue::Done done,
                    BootTime caller_deadline = BootTime::max()) {
     ++reference_count_;
-    io_thread_->write_calls().PushCall(*this, std::move(mutations), std::move(done),
-                                       max_call_delay_, caller_deadline);
+    write_calls().PushCall(*this, std::move(mutations), std::move(done), max_call_delay_,
+                           caller_deadline);
   }
 
   std::shared_ptr<const void> ReserveReadBudget(std::size_t size_bytes) {
@@ -234,13 +236,13 @@ class Client::Implementation final : private client::CallQueue::Receiver {
                  client::CallQueue::Done done) override {
     MakeRoomForCalls();
     if (const Status status = AuthorizeBatch(loop().GetOwnRole(), mutations); !status.ok()) {
-      io_thread_->write_calls().FinishCall(mutations.size());
+      write_calls().FinishCall(mutations.size());
       return CompleteWrite(done, std::vector(mutations.size(), status));
     }
     GetCore().Write(
         std::move(mutations),
         [this, done = std::move(done)](std::vector<Status> statuses) mutable {
-          io_thread_->write_calls().FinishCall(statuses.size());
+          write_calls().FinishCall(statuses.size());
           CompleteWrite(done, std::move(statuses));
         },
         call_time, caller_deadline);
@@ -253,7 +255,7 @@ class Client::Implementation final : private client::CallQueue::Receiver {
 
   // A full queue refuses calls on their own threads, so the eviction must precede that.
   void MakeRoomForCalls() {
-    if (io_thread_->write_calls().IsNearlyFull()) GetCore().EvictBlockedWrites();
+    if (write_calls().IsNearlyFull()) GetCore().EvictBlockedWrites();
   }
 
   void ReleaseReference() {
@@ -449,12 +451,16 @@ std::shared_ptr<const void> Client::ReserveReadBudget(std::size_t size_bytes) {
   return implementation_->ReserveReadBudget(size_bytes);
 }
 
-void ClientMemoryControl::LimitBlockedWrites(Client& client, std::size_t max_bytes) {
-  client.implementation_->Submit(std::function<void(Status)>(),
-                                 [max_bytes](ClientCore& core, auto completion) {
-                                   core.LimitBlockedWrites(max_bytes);
-                                   completion(Status::Ok());
-                                 });
+void ClientMemoryControl::LimitBlockedWrites(Client& client, std::size_t max_bytes,
+                                             std::function<void(std::size_t)> report) {
+  client.implementation_->Submit(
+      std::function<void(Status)>(),
+      [max_bytes, report = std::move(report), &calls = client.implementation_->write_calls()](
+          ClientCore& core, auto completion) {
+        const std::size_t pending_bytes = core.LimitBlockedWrites(max_bytes);
+        if (calls.IsEmpty()) report(pending_bytes);
+        completion(Status::Ok());
+      });
 }
 
 void ClientProbes::PingContacts(Client& client, ContactPings pings) {

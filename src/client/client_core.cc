@@ -115,7 +115,10 @@ class RoutingClientCore final : public ClientCore {
   }
 
   void EvictBlockedWrites() override { writer_.EvictBlockedWrites(); }
-  void LimitBlockedWrites(std::size_t max_bytes) override { writer_.EvictBlockedParts(max_bytes); }
+  std::size_t LimitBlockedWrites(std::size_t max_bytes) override {
+    writer_.EvictBlockedParts(max_bytes);
+    return writer_.pending_bytes();
+  }
 
   ClientStats GetStats() const override {
     const TransportStats transport = context_.transport->GetStats();

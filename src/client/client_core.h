@@ -74,8 +74,8 @@ class ClientCore {
   virtual void SetHeldResultBytes(std::size_t size_bytes) = 0;
   // Refuses some of the unsent writes that wait for failing groups, to make room for other calls.
   virtual void EvictBlockedWrites() = 0;
-  // The same, until all pending writes take less than `max_bytes`.
-  virtual void LimitBlockedWrites(std::size_t max_bytes) = 0;
+  // The same, until all pending writes take less than `max_bytes`. Returns what they then take.
+  virtual std::size_t LimitBlockedWrites(std::size_t max_bytes) = 0;
   virtual ClientStats GetStats() const = 0;
 };
 

@@ -399,6 +399,7 @@ class HttpConnection final : public IdleConnection,
                         .body = std::move(message.body()),
                         .caller = caller_,
                         .memory = memory_,
+                        .write_budget = &context_.write_budget,
                         .stop_token = stop_source_.get_token()};
     Status status = ConvertToOriginForm(message);
     if (status.ok()) status = ParseTarget(message.target(), request);

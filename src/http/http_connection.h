@@ -23,10 +23,12 @@ class IdleConnection : public boost::intrusive::list_base_hook<
 using ConnectionList =
     boost::intrusive::list<IdleConnection, boost::intrusive::constant_time_size<false>>;
 
-// What the connections of one server share. Confined to its thread, except for `memory_budget`.
+// What the connections of one server share. Confined to its thread, except for the budgets.
 struct ConnectionContext {
   HttpServer::Handler handler;
   MemoryBudget memory_budget;
+  // The rest of the client's limit of pending writes is for requests that do not wait.
+  MemoryBudget write_budget{std::size_t{48} << 20};
   OriginPolicy origin_policy;
   std::shared_ptr<const TlsContext> tls;
   std::shared_ptr<const RevocationList> revocations;  // May be null.

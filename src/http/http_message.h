@@ -33,6 +33,7 @@ struct HttpRequest {
   Caller caller;
   // Covers `body` and its parsed forms. A handler must grow it before it builds a large response.
   std::shared_ptr<MemoryReservation> memory;
+  MemoryBudget* write_budget = nullptr;  // Bounds the mutations of large requests in the client.
   // Stops once the server has closed the connection, or the caller of a long read its side.
   std::stop_token stop_token;
   // Null unless `body` exceeds kMaxInlineBytes. Once it is set, no further mutation may be sent:

@@ -103,6 +103,7 @@ class TcpHttpServer : public HttpServer {
   void RecordProgress() {
     context_.stalls.RecordProgress(std::chrono::steady_clock::now());
     context_.memory_budget.RequestReclamation();
+    context_.write_budget.RequestReclamation();
     progress_timer_.expires_after(StallDetector::kProgressInterval);
     progress_timer_.async_wait([this](error_code) { RecordProgress(); });
   }

@@ -10,6 +10,7 @@
 #include "client/deadline_writes.h"
 #include "http/endpoints.h"
 #include "http/write_deadline.h"
+#include "http/write_submitter.h"
 #include "rpstore/limits.h"
 #include "runtime/audit_log.h"
 #include "transfer/json_object_parser.h"
@@ -83,15 +84,8 @@ Status AuthorizeMutations(const Caller& caller, Role client_role,
 // whose size determined the request's reservation. These two limits bound the excess.
 constexpr std::size_t kMaxSliceMutations = 32768;
 constexpr std::size_t kMaxMessageCount = 1000;
-
-// While other requests wait for memory, writes for unavailable ranges keep only a part of it.
-void LimitMemoryOfBlockedWrite(ApiCall& call) {
-  constexpr std::size_t kBudgetPerBlockedByte = 16;
-  const std::size_t max_bytes = call.request.memory->GetMaxBytes() / kBudgetPerBlockedByte;
-  call.request.memory->SetReclaimer([&client = call.client, max_bytes] {
-    ClientMemoryControl::LimitBlockedWrites(client, max_bytes);
-  });
-}
+constexpr std::size_t kMessageBytes = 300;
+constexpr std::size_t kFailureBytes = 64;  // In the response, without the message.
 
 // Writes the slices of one batch in turn, and then responds.
 class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
@@ -99,11 +93,7 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
   using Slices = std::deque<std::vector<Mutation>>;
 
   BatchWrite(const ApiCall& call, Slices slices, BootTime caller_deadline)
-      : client_(call.client),
-        slices_(std::move(slices)),
-        caller_deadline_(caller_deadline),
-        respond_(call.respond),
-        abandonment_flag_(call.request.abandonment_flag) {}
+      : submitter_(call, caller_deadline), slices_(std::move(slices)), respond_(call.respond) {}
 
   void WriteNextSlice() {
     if (slices_.empty()) {
@@ -113,32 +103,29 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
     }
     std::vector<Mutation> slice = std::move(slices_.front());
     slices_.pop_front();
-    DeadlineWrites::WriteAsync(
-        client_, std::move(slice), caller_deadline_,
-        [self = shared_from_this(),
-         deadline = Clock::now() + ClientOptions().timeout](const std::vector<Status>& statuses) {
+    std::size_t other_bytes =
+        kMaxMessageCount * kMessageBytes + (outcome_count_ + slice.size()) * kFailureBytes;
+    for (const auto& later : slices_) other_bytes += 2 * WriteSubmitter::EstimateMemoryBytes(later);
+    submitter_.SubmitMutations(
+        std::move(slice), other_bytes,
+        [self = shared_from_this()](const std::vector<Status>& statuses, bool has_timed_out) {
           self->AppendFailures(statuses);
           // A later slice could overtake a mutation of its key whose outcome is
           // unknown, or run long after the caller has given up.
-          if (Clock::now() >= deadline || absl::c_any_of(statuses, IsTimeout)) {
-            self->RefuseRemainingSlices("not sent: an earlier part of the batch timed out");
-          } else if (self->abandonment_flag_ && *self->abandonment_flag_) {
-            self->RefuseRemainingSlices("not sent: the caller has closed its connection");
-          }
+          if (has_timed_out || absl::c_any_of(statuses, IsTimeout)) self->RefuseRemainingSlices();
           self->WriteNextSlice();
         });
   }
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   static bool IsTimeout(const Status& status) {
     return status.code() == StatusCode::kOutcomeUnknown ||
            status.code() == StatusCode::kUnavailable;
   }
 
-  void RefuseRemainingSlices(const char* message) {
-    const Status refusal(StatusCode::kUnavailable, message);
+  void RefuseRemainingSlices() {
+    const Status refusal(StatusCode::kUnavailable,
+                         "not sent: an earlier part of the batch timed out");
     for (const auto& slice : std::exchange(slices_, {}))
       AppendFailures(std::vector(slice.size(), refusal));
   }
@@ -156,11 +143,9 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
     output.shrink_to_fit();
   }
 
-  Client& client_;
+  const WriteSubmitter submitter_;
   Slices slices_;
-  const BootTime caller_deadline_;
   const Responder respond_;
-  const std::shared_ptr<const std::atomic<bool>> abandonment_flag_;
   HttpResponse response_{.further_body_parts = {R"({"failures":[)"}};
   std::size_t outcome_count_ = 0;
   std::size_t failure_count_ = 0;
@@ -197,21 +182,22 @@ Status WriteRecord(ApiCall& call) {
       ResolveKey(request.parameters,
                  is_erasure ? std::nullopt : std::optional<std::string_view>(request.body));
   if (!key) return key.error();
-  const auto done = [key = *key, respond = call.respond](const Status& status) {
+  const auto done = [key = *key, respond = call.respond](const std::vector<Status>& statuses,
+                                                         bool /*has_timed_out*/) {
+    const Status& status = statuses.front();
     if (!status.ok()) return respond(MakeErrorResponse(status));
     std::string member;
     AppendJsonMember("key", key, member);
     respond(MakeJsonResponse("{" + member + "}"));
   };
-  Mutation mutation{Mutation::Kind::kErase, *key};
+  std::vector<Mutation> mutations(1, {Mutation::Kind::kErase, *key});
   if (is_erasure) {
     LogKeyErasure(request.caller, {{std::string_view(*key)}});
   } else {
-    LimitMemoryOfBlockedWrite(call);
-    mutation.kind = request.method == "PUT" ? Mutation::Kind::kPut : Mutation::Kind::kInsert;
-    mutation.value = std::move(request.body);
+    mutations[0].kind = request.method == "PUT" ? Mutation::Kind::kPut : Mutation::Kind::kInsert;
+    mutations[0].value = std::move(request.body);
   }
-  DeadlineWrites::WriteAsync(call.client, std::move(mutation), *deadline, done);
+  WriteSubmitter(call, *deadline).SubmitMutations(std::move(mutations), /*other_bytes=*/0, done);
   return Status::Ok();
 }
 
@@ -233,7 +219,6 @@ Status WriteRecords(ApiCall& call) {
   for (const auto& slice : slices)
     RP_RETURN_IF_ERROR(
         AuthorizeMutations(call.request.caller, DeadlineWrites::GetRole(call.client), slice));
-  LimitMemoryOfBlockedWrite(call);
   std::make_shared<BatchWrite>(call, std::move(slices), *deadline)->WriteNextSlice();
   return Status::Ok();
 }

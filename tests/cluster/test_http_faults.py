@@ -12,8 +12,8 @@ from urllib.parse import urlencode
 
 import pytest
 
+from gateway import run_gateway
 from harness import wait_until
-from known_bugs import known_bug
 from record_files import import_records, make_records
 from test_http import send_request
 
@@ -195,13 +195,33 @@ def test_burst_of_abandoned_reads_fails_no_healthy_read(start_cluster, path, nam
 def test_large_batch_for_an_unavailable_range_delays_no_healthy_one(start_cluster):
     node, lost_key, healthy_key = start_cluster_with_lost_range(
         start_cluster, server_options=["--memory-limit", "256MiB"])
-    body = make_batch(lost_key, 7500).encode()
+    healthy_batch = make_batch(healthy_key, 7500)
     with closing(HTTPConnection(node.http_address, timeout=60)) as connection:
         # The node reserves the memory before it reads the body.
-        connection.request("POST", "/v1/records", body)
-        status, result = send_request(node, "POST", "/v1/records",
-                                      body=make_batch(healthy_key, 3000))
-        assert (status, result.get("stored")) == (200, 3000)
-        is_answered = bool(select.select([connection.sock], [], [], 0)[0])
-    with known_bug("large-batch-delays-others", intermittent=True):
-        assert not is_answered
+        connection.request("POST", "/v1/records", make_batch(lost_key, 7500).encode())
+        status, result = send_request(node, "POST", "/v1/records", body=healthy_batch)
+        assert (status, result.get("stored")) == (200, 7500)
+        assert not select.select([connection.sock], [], [], 0)[0]
+
+
+def test_batches_beyond_the_limit_of_pending_writes_wait_in_order(start_cluster, tmp_path):
+    cluster = start_cluster()
+    for node in cluster.nodes:
+        node.pause()
+    with (run_gateway(tmp_path, cluster.seeds, expected_log="") as gateway, ExitStack() as stack):
+        def post_body(target, body):
+            connection = stack.enter_context(
+                closing(HTTPConnection(gateway.http_address, timeout=60)))
+            connection.request("POST", target, body.encode())
+            return connection
+
+        batch = json.dumps([{"operation": "put", "key": str(index), "value": "v" * 800_000}
+                            for index in range(10)])
+        connections = [post_body("/v1/records", batch) for _ in range(12)]
+        # One thread parses the large bodies in order, so this refusal follows the others.
+        assert post_body("/v1/records", "?" * 200_000).getresponse().status == 400
+        connections.append(post_body("/v1/record?key=single", "v" * 10_000))
+        for node in cluster.nodes:
+            node.resume()
+        for connection in connections:
+            assert b"pending writes" not in connection.getresponse().read()

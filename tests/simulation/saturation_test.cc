@@ -94,6 +94,31 @@ TEST_P(SaturationTest, GroupKeepsItsLeaderForAMinuteAndStillSplitsAndHandsOff) {
   for (const Loader& loader : loaders) ASSERT_GT(loader.stored_count(), 0);
 }
 
+TEST(BusyWriterTest, SingleInsertsSucceedBesideLoadersAfterAPause) {
+  SimCluster cluster({.node_count = 3,
+                      .settings = {{"bucket-capacity", "256MiB"}},
+                      .configure_node = UseDefaultLimits});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimulatedWorld& world = cluster.world();
+  world.RunFor(10s);
+  for (std::size_t index = 0; index < cluster.node_count(); ++index) {
+    cluster.machine(index).cpu().SetCosts({.per_packet = 100us, .per_byte = 250ns});
+  }
+  std::deque<Loader> loaders;
+  for (int index = 0; index < 64; ++index) loaders.emplace_back(cluster, /*batch_count=*/2, 100);
+  RouteLoad load(cluster, /*inserts_per_second=*/1000, /*route_count=*/1);
+  world.RunFor(2s);
+  for (std::size_t index = 0; index < cluster.node_count(); ++index) cluster.machine(index).Pause();
+  world.RunFor(250ms);
+  for (std::size_t index = 0; index < cluster.node_count(); ++index)
+    cluster.machine(index).Resume();
+  world.RunFor(8s);
+  load.Stop();
+  EXPECT_EQ(load.failed_count(), 0) << load.last_error().ToString();
+  EXPECT_LT(load.max_latency(), 1s);
+  for (const Loader& loader : loaders) ASSERT_GT(loader.stored_count(), 0);
+}
+
 TEST(ClientBurstTest, GroupKeepsItsLeaderWhileItsNodeReceivesTheBurst) {
   constexpr int kClientCount = 2000;
   SimCluster cluster({.node_count = 3, .settings = {}});

@@ -49,6 +49,24 @@ TEST_F(WriteBlockingTest, ClientThatHasNotReachedItsClusterBoundsItsPendingWrite
   EXPECT_EQ(refused_count, 6);
 }
 
+TEST_F(WriteBlockingTest, SmallCallsKeepAReserveBesideLargeOnesThatFillTheBound) {
+  SimClient& client = cluster_.AddClient();
+  world_.network().IsolateMachine(client.machine());
+  int refused_count = 0;
+  const auto count_refusals = [&](int call_count, std::size_t value_bytes) {
+    refused_count = 0;
+    for (int index = 0; index < call_count; ++index) {
+      client.core().Write({{Mutation::Kind::kPut, "key", std::string(value_bytes, 'v')}},
+                          [&](const std::vector<Status>& /*statuses*/) { ++refused_count; });
+    }
+    world_.RunFor(1ms);
+    return refused_count;
+  };
+  ASSERT_EQ(count_refusals(65, 1 << 20), 1);
+  EXPECT_EQ(count_refusals(4000, 3500), 0);
+  EXPECT_GT(count_refusals(100, 3500), 0);
+}
+
 TEST_F(WriteBlockingTest, ForbiddenBatchReleasesItsCredits) {
   SimClient& client = cluster_.AddClient();
   world_.network().SetRole(client.machine(), Role::kInserter);

@@ -175,6 +175,10 @@ bool GroupWriter::ObtainSlot() {
   return false;
 }
 
+Throttle::Account GroupWriter::GetCreditAccount(const Peer& leader) const {
+  return {leader.id, group_, queue_.front().batch->is_small};
+}
+
 std::size_t GroupWriter::GetCreditedBytes(const Peer& leader, TimePoint now) {
   const WritePart& first = queue_.front();
   const BlockEncoder& blocks = shared_.blocks;
@@ -186,7 +190,7 @@ std::size_t GroupWriter::GetCreditedBytes(const Peer& leader, TimePoint now) {
     payload_bytes = blocks.EstimateEncodedBytes(payload_bytes);
     min_bytes = std::max(min_bytes, std::min(payload_bytes, BlockEncoder::kMinPartBytes));
   }
-  const std::size_t credit_bytes = shared_.throttle.GetCreditBytes(leader.id, group_);
+  const std::size_t credit_bytes = shared_.throttle.GetCreditBytes(GetCreditAccount(leader));
   if (credit_bytes < min_bytes + kRequestOverheadBytes) {
     RequestCredit(leader, min_bytes + kRequestOverheadBytes, payload_bytes, now);
     return 0;
@@ -207,7 +211,7 @@ void GroupWriter::RequestCredit(const Peer& leader, std::size_t min_bytes,
   ++pending_callback_count_;
   unserved_since_ = std::min(unserved_since_, queue_.front().batch->deadline - context_.timeout);
   shared_.throttle.RequestCredit(
-      leader, group_,
+      leader, GetCreditAccount(leader),
       {min_bytes, std::max(min_bytes, payload_bytes + kRequestOverheadBytes), unserved_since_},
       credit_attempt_->timeout, [this, attempt = *credit_attempt_](const Status& status) {
         --pending_callback_count_;

@@ -41,6 +41,7 @@ class GroupWriter {
   PendingRequests::Parts TakeParts(std::size_t max_bytes, OwnerHint& owner);
   // Returns whether `slot_` is set, and otherwise waits for one.
   bool ObtainSlot();
+  Throttle::Account GetCreditAccount(const Peer& leader) const;
   // Returns how many bytes of the queue the next request may take with the credit of `leader`. If
   // the credit is too small, requests more and returns 0.
   std::size_t GetCreditedBytes(const Peer& leader, TimePoint now);

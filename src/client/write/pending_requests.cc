@@ -85,10 +85,12 @@ void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, RequestSl
   request->mutation_count = shared_.builder.MoveMutations(
       request->parts, sends_blocks ? &shared_.blocks : nullptr, message);
   request->wire_mutation_count = message.mutations_size();
+  request->has_small_calls = request->parts.front().batch->is_small;
   if (is_credited) {
     // A node with room renews the credit in its reply.
     message.set_requested_credit_bytes(message.ByteSizeLong() + kRequestOverheadBytes);
-    shared_.throttle.SpendCredit(attempt.leader, owner.group, message.ByteSizeLong());
+    shared_.throttle.SpendCredit({attempt.leader, owner.group, request->has_small_calls},
+                                 message.ByteSizeLong());
   }
   // The reply is of use after the attempt has timed out, for as long as one of its calls lasts.
   context_.transport->Call(attempt.target, MessageType::kWrite, message, {},
@@ -313,7 +315,8 @@ void PendingRequests::RecordResult(const Request& request, const wire::WriteRepl
   if (reply.server_time_us() != 0) shared_.builder.CorrectClock(reply.server_time_us());
   const bool is_forwarded = reply.header().forwards() > 0;
   if (!is_forwarded) {
-    shared_.throttle.AddCredit(attempt.target.id, request.owner.group, reply.credit_bytes(),
+    shared_.throttle.AddCredit({attempt.target.id, request.owner.group, request.has_small_calls},
+                               reply.credit_bytes(),
                                std::chrono::milliseconds(reply.credit_lifetime_ms()));
   }
   // A misdirected mutation is no failure of the group, and backs off by itself.

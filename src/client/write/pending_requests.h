@@ -53,6 +53,7 @@ class PendingRequests {
     int wire_mutation_count = 0;             // Lower if the request has blocks.
     std::size_t expired_mutation_count = 0;  // They precede those of `parts` in the request.
     std::string expired_key;
+    bool has_small_calls = false;
     bool is_abandoned = false;
     // Of an abandoned request: the calls whose mutations were all in it.
     std::vector<std::weak_ptr<WriteBatch>> whole_batches;

@@ -76,6 +76,7 @@ struct WriteBatch {
   BootTime caller_deadline = BootTime::max();  // See ClientCore::Write.
   RangeErasure* erasure = nullptr;             // Set if the only mutation is of kEraseRangeKind.
   std::size_t memory_bytes = 0;
+  bool is_small = false;  // The whole call fits a request without a credit.
   // Some mutation could overwrite a later write, so every leader must enforce the deadline.
   bool needs_deadline = false;
   TimePoint earliest_return_time;  // An unanswered attempt can be admitted until then.

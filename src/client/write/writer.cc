@@ -7,6 +7,8 @@ namespace rpstore::client {
 namespace {
 
 constexpr std::size_t kMaxPendingBytes = std::size_t{64} << 20;
+// Small calls may take this much even if larger ones have reached that limit.
+constexpr std::size_t kSmallCallReserveBytes = kMaxPendingBytes / 4;
 // The approximate memory of a pending call, and of each mutation besides its key and value.
 constexpr std::size_t kBatchOverheadBytes = 512;
 constexpr std::size_t kMutationOverheadBytes = 128;
@@ -24,6 +26,22 @@ constexpr Duration kMaxHandshakeWait = std::chrono::seconds(1);
 constexpr Duration kMaxMissRetryTime = std::chrono::milliseconds(750);
 // A search for parts to evict visits every queue, so it pauses after it has found too few.
 constexpr Duration kEvictionInterval = std::chrono::milliseconds(10);
+
+enum class PartClass : std::uint8_t { kSmallCall, kSmallPart, kLargePart };
+
+PartClass ClassifyPart(const WritePart& part) {
+  if (part.batch->is_small) return PartClass::kSmallCall;
+  return part.CountWireBytes() > kMaxUncreditedPayloadBytes ? PartClass::kLargePart
+                                                            : PartClass::kSmallPart;
+}
+
+bool IsSmallCall(const std::vector<Mutation>& mutations) {
+  std::size_t wire_bytes = 0;
+  return std::ranges::all_of(mutations, [&](const Mutation& mutation) {
+    wire_bytes += mutation.key.size() + mutation.value.size() + WriteBatch::kMaxFramingBytes;
+    return wire_bytes <= kMaxUncreditedPayloadBytes;
+  });
+}
 
 // Each has its own queues, so that the writes of an unavailable range leave those of new writes.
 enum class MissClass : std::uint8_t { kNew, kBulk, kRetried, kUnavailable };
@@ -46,7 +64,8 @@ std::size_t ChooseMissQueue(std::string_view key, MissClass miss_class) {
 void Writer::Write(std::vector<Mutation> mutations, TimePoint deadline, BootTime caller_deadline,
                    Callback<std::vector<Status>> done) {
   EvictBlockedParts(kMaxPendingBytes);
-  if (pending_bytes_ >= kMaxPendingBytes) {
+  if (pending_bytes_ >= kMaxPendingBytes &&
+      (small_pending_bytes_ >= kSmallCallReserveBytes || !IsSmallCall(mutations))) {
     const Status refusal =
         MakeStatus(StatusCode::kOverloaded, "the client has over {} bytes of pending writes",
                    kMaxPendingBytes);
@@ -110,9 +129,19 @@ void Writer::FinishMutation(const WritePart& part, std::uint32_t index, Status s
     batch.earliest_return_time =
         std::max(batch.earliest_return_time, part.history.attempt_expiry_time);
   }
-  pending_bytes_ -= batch.memory_bytes;
+  SubtractPendingBytes(batch);
   batch.FinishMutation(index, std::move(status), released);
+  AddPendingBytes(batch);
+}
+
+void Writer::AddPendingBytes(const WriteBatch& batch) {
   pending_bytes_ += batch.memory_bytes;
+  if (batch.is_small) small_pending_bytes_ += batch.memory_bytes;
+}
+
+void Writer::SubtractPendingBytes(const WriteBatch& batch) {
+  pending_bytes_ -= batch.memory_bytes;
+  if (batch.is_small) small_pending_bytes_ -= batch.memory_bytes;
 }
 
 std::shared_ptr<WriteBatch> Writer::AddBatch(WriteBatch contents) {
@@ -121,7 +150,8 @@ std::shared_ptr<WriteBatch> Writer::AddBatch(WriteBatch contents) {
   for (const Mutation& mutation : batch->mutations) {
     batch->memory_bytes += mutation.key.size() + mutation.value.size() + kMutationOverheadBytes;
   }
-  pending_bytes_ += batch->memory_bytes;
+  batch->is_small = IsSmallCall(batch->mutations);
+  AddPendingBytes(*batch);
   return batch;
 }
 
@@ -135,7 +165,7 @@ void Writer::ContinueBatch(const std::shared_ptr<WriteBatch>& batch, MutationInd
     finished_batches_.emplace(batch->earliest_return_time, batch);
     return ScheduleTimer(batch->earliest_return_time);
   }
-  pending_bytes_ -= batch->memory_bytes;
+  SubtractPendingBytes(*batch);
   if (!batch->done) return;
   context_.DeferCompletion(std::exchange(batch->done, nullptr), std::move(batch->statuses));
 }
@@ -215,7 +245,7 @@ void Writer::RouteUniformPart(WritePart part) {
   if (const OwnerHint owner = part.FindFirstOwner(context_.view); owner.group != GroupId{}) {
     if (owner.has_siblings)
       shared_.callers.relays.InheritSiblingRelay(owner.group, part.GetFirstKey());
-    const QueueId id(owner.group, part.CountWireBytes() > kMaxUncreditedPayloadBytes ? 1 : 0);
+    const QueueId id(owner.group, ToInteger(ClassifyPart(part)));
     return EnqueuePart(id, std::move(part));
   }
   if (TryHoldForHandshake(part)) return;

@@ -28,9 +28,10 @@ class Writer final : private WriteDispatcher {
   // Refuses parts that wait for failing groups or their owners, until `pending_bytes_` is below
   // `max_bytes`.
   void EvictBlockedParts(std::size_t max_bytes);
+  std::size_t pending_bytes() const { return pending_bytes_; }
 
  private:
-  // A group has a second queue for large parts, so that small ones do not wait for their credits.
+  // A group has a queue for each PartClass, so that none waits for the credits of larger writes.
   // Image misses have group zero and many queues, so that one unavailable range delays few others.
   using QueueId = std::pair<GroupId, std::size_t>;
   struct Queue {
@@ -39,6 +40,8 @@ class Writer final : private WriteDispatcher {
   };
   using HeldPartId = std::pair<TimePoint, std::uint64_t>;  // The time is when the hold ends.
 
+  void AddPendingBytes(const WriteBatch& batch);
+  void SubtractPendingBytes(const WriteBatch& batch);
   // Counts the batch in `pending_bytes_`.
   std::shared_ptr<WriteBatch> AddBatch(WriteBatch contents);
   // Routes the `released` mutations. If `batch` is finished, completes it at its
@@ -75,6 +78,7 @@ class Writer final : private WriteDispatcher {
   Context& context_;
   SharedWriteState shared_{context_};
   std::size_t pending_bytes_ = 0;
+  std::size_t small_pending_bytes_ = 0;  // The part of it that belongs to small calls.
   TimePoint next_eviction_time_;
   std::map<QueueId, Queue> queues_;  // Only those that are in use.
   std::map<HeldPartId, WritePart> held_parts_;

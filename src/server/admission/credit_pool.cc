@@ -14,17 +14,20 @@ constexpr Duration kTargetWriteDelay = ClientPacer::kTargetDelay / 2;
 // The limit is divided into at least this many credits, so that receiving overlaps replication.
 constexpr std::uint64_t kMinCreditCount = 4;
 constexpr std::uint64_t kMinShareBytes = CreditPool::kMinLimitBytes / kMinCreditCount;
-constexpr std::size_t kMaxWaitingRequests = 16384;
+constexpr std::size_t kMaxWaitingRequests = 16384;  // Of each class.
+// The ratio of the granted bytes while both classes wait.
+constexpr std::int64_t kSmallBytesPerBulkByte = 3;
 
 }  // namespace
 
 void CreditPool::RequestCredit(Request request) {
-  if (requests_.size() >= kMaxWaitingRequests) return request.done(0);
+  std::deque<Request>& requests = request.is_for_small_calls ? small_requests_ : bulk_requests_;
+  if (requests.size() >= kMaxWaitingRequests) return request.done(0);
   const auto position =
-      std::ranges::upper_bound(requests_, request.call_time, {}, &Request::call_time);
-  requests_.insert(position, std::move(request));
+      std::ranges::upper_bound(requests, request.call_time, {}, &Request::call_time);
+  requests.insert(position, std::move(request));
   ServeRequests();
-  if (!requests_.empty()) runtime_.HitProbe("admission.credit_awaited");
+  if (HasWaitingRequest()) runtime_.HitProbe("admission.credit_awaited");
   ScheduleExpiry();
 }
 
@@ -32,7 +35,7 @@ void CreditPool::RequestCredit(Request request) {
 // their own bound, half of the limit.
 std::uint64_t CreditPool::TryGrantCredit(std::uint64_t client_id, std::uint64_t max_bytes) {
   const std::uint64_t max_speculative_bytes = GetGrantableBytes() / 2;
-  if (!requests_.empty() || speculative_bytes_ >= max_speculative_bytes || is_blocked_()) return 0;
+  if (HasWaitingRequest() || speculative_bytes_ >= max_speculative_bytes || is_blocked_()) return 0;
   const std::uint64_t size_bytes =
       std::min({max_bytes, GetFreeBytes(), max_speculative_bytes - speculative_bytes_});
   if (size_bytes <= kMaxUncreditedWriteBytes || size_bytes < std::min(max_bytes, kMinShareBytes))
@@ -116,18 +119,35 @@ void CreditPool::AddCredit(std::uint64_t client_id, std::uint64_t size_bytes,
   credits_.push_back({client_id, size_bytes, runtime_.Now() + 2 * kLifetime, &total_bytes});
 }
 
+std::deque<CreditPool::Request>& CreditPool::SelectNextQueue() {
+  if (bulk_requests_.empty()) small_excess_bytes_ = 0;
+  return small_requests_.empty() || small_excess_bytes_ > 0 ? bulk_requests_ : small_requests_;
+}
+
 void CreditPool::ServeRequests() {
-  while (!requests_.empty() && !is_blocked_()) {
-    const std::uint64_t share_bytes =
-        std::max(kMinShareBytes,
-                 GetGrantableBytes() / std::max<std::uint64_t>(kMinCreditCount, requests_.size()));
+  while (HasWaitingRequest() && !is_blocked_()) {
+    std::deque<Request>& requests = SelectNextQueue();
+    const bool is_small = &requests == &small_requests_;
+    // One client awaits one credit at a time, so that credit must be able to take its class's
+    // share.
+    const std::uint64_t class_bytes =
+        GetGrantableBytes() / kMinCreditCount * kSmallBytesPerBulkByte;
+    const std::uint64_t share_bytes = std::max(
+        kMinShareBytes,
+        is_small && !bulk_requests_.empty()
+            ? class_bytes / requests.size()
+            : GetGrantableBytes() / std::max<std::uint64_t>(kMinCreditCount, requests.size()));
     const std::uint64_t size_bytes =
-        std::max(requests_.front().min_bytes, std::min(requests_.front().max_bytes, share_bytes));
+        std::max(requests.front().min_bytes, std::min(requests.front().max_bytes, share_bytes));
     // One record may exceed the whole limit.
     const bool is_idle = executing_bytes_ == 0 && unspent_bytes_ <= GetGrantableBytes() / 2;
     if (size_bytes > GetFreeBytes() && !is_idle) return;
-    Request request = std::move(requests_.front());
-    requests_.pop_front();
+    Request request = std::move(requests.front());
+    requests.pop_front();
+    const auto granted_bytes = static_cast<std::int64_t>(size_bytes);
+    small_excess_bytes_ =
+        std::max(small_excess_bytes_ + (is_small ? 1 : -kSmallBytesPerBulkByte) * granted_bytes,
+                 -static_cast<std::int64_t>(GetGrantableBytes()));
     AddCredit(request.client_id, std::max<std::uint64_t>(size_bytes, kMaxUncreditedWriteBytes),
               unspent_bytes_);
     request.done(size_bytes);
@@ -135,7 +155,7 @@ void CreditPool::ServeRequests() {
 }
 
 void CreditPool::ScheduleExpiry() {
-  if (expiry_timer_ || (credits_.empty() && requests_.empty())) return;
+  if (expiry_timer_ || (credits_.empty() && !HasWaitingRequest())) return;
   expiry_timer_ =
       runtime_.Schedule(StandingDelayMeter::kWindow, [this] { ExpireCreditsAndRequests(); });
 }
@@ -146,12 +166,14 @@ void CreditPool::ExpireCreditsAndRequests() {
   for (; !credits_.empty() && credits_.front().expiry_time <= now; credits_.pop_front()) {
     *credits_.front().total_bytes -= credits_.front().unspent_bytes;
   }
-  for (Request& request : std::exchange(requests_, {})) {
-    // The next check would come after the caller's timeout.
-    if (request.deadline < now + StandingDelayMeter::kWindow) {
-      request.done(0);
-    } else {
-      requests_.push_back(std::move(request));
+  for (std::deque<Request>* requests : {&small_requests_, &bulk_requests_}) {
+    for (Request& request : std::exchange(*requests, {})) {
+      // The next check would come after the caller's timeout.
+      if (request.deadline < now + StandingDelayMeter::kWindow) {
+        request.done(0);
+      } else {
+        requests->push_back(std::move(request));
+      }
     }
   }
   ServeRequests();

@@ -27,6 +27,7 @@ class CreditPool {
     TimePoint deadline;
     Callback<std::uint64_t> done;  // Receives the credit, which is 0 after `deadline`.
     TimePoint call_time;           // Of the oldest write that needs the credit.
+    bool is_for_small_calls = false;
   };
 
   // Nothing is granted while `is_blocked` returns true. The pool grants its limit divided by
@@ -38,7 +39,8 @@ class CreditPool {
         count_busy_pools_(std::move(count_busy_pools)) {}
 
   // Answers requests in order of `call_time`, possibly inline. A write that needs several credits,
-  // or follows a handoff, thus waits for its turn only once.
+  // or follows a handoff, thus waits for its turn only once. Requests for small calls precede the
+  // others, which keep a quarter of the granted bytes.
   void RequestCredit(Request request);
   // Returns a credit of up to `max_bytes` if no request waits, or else 0.
   std::uint64_t TryGrantCredit(std::uint64_t client_id, std::uint64_t max_bytes);
@@ -53,8 +55,8 @@ class CreditPool {
   void YieldToForeground() { was_foreground_delayed_ = true; }
 
   std::uint64_t limit_bytes() const { return limit_bytes_; }
-  bool HasWaitingRequest() const { return !requests_.empty(); }
-  bool IsIdle() const { return executing_bytes_ == 0 && credits_.empty() && requests_.empty(); }
+  bool HasWaitingRequest() const { return !small_requests_.empty() || !bulk_requests_.empty(); }
+  bool IsIdle() const { return executing_bytes_ == 0 && credits_.empty() && !HasWaitingRequest(); }
 
  private:
   struct Credit {
@@ -68,6 +70,7 @@ class CreditPool {
   std::uint64_t GetFreeBytes() const;
   void SpendCredits(std::uint64_t client_id, std::uint64_t size_bytes);
   void AddCredit(std::uint64_t client_id, std::uint64_t size_bytes, std::uint64_t& total_bytes);
+  std::deque<Request>& SelectNextQueue();
   void ServeRequests();
   void ScheduleExpiry();
   void ExpireCreditsAndRequests();
@@ -82,7 +85,10 @@ class CreditPool {
   std::uint64_t executing_bytes_ = 0;
   std::uint64_t finished_bytes_ = 0;  // Of `executing_bytes_`, until `release_timer_` fires.
   std::deque<Credit> credits_;        // By expiry time.
-  std::deque<Request> requests_;
+  std::deque<Request> small_requests_;
+  std::deque<Request> bulk_requests_;
+  // The bytes granted for small calls while bulk requests waited, less a multiple of the others.
+  std::int64_t small_excess_bytes_ = 0;
   StandingDelayMeter delay_meter_;
   bool was_foreground_delayed_ = false;
   TimePoint yield_end_time_;

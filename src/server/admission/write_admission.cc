@@ -146,7 +146,8 @@ void RegisterCreditHandler(Transport& transport, GroupCreditPools& credits, Buck
                           if (owner != nullptr) owner->FillCreditReply(reply);
                           transport.Reply(token, reply, {});
                         },
-                        incoming.arrival_time - std::chrono::milliseconds(request.age_ms())});
+                        incoming.arrival_time - std::chrono::milliseconds(request.age_ms()),
+                        request.is_for_small_calls()});
   });
 }
 

@@ -18,12 +18,13 @@ class CreditPoolTest : public testing::Test {
     std::uint64_t size_bytes = 0;
   };
 
-  void RequestCredit(std::uint64_t client_id, std::uint64_t min_bytes = 100, Duration age = {}) {
+  void RequestCredit(std::uint64_t client_id, std::uint64_t min_bytes = 100, Duration age = {},
+                     bool is_for_small_calls = false) {
     pool_.RequestCredit({client_id, min_bytes, kMebibyte, runtime_.Now() + 2s,
                          [this, client_id](std::uint64_t size_bytes) {
                            grants_.push_back({client_id, size_bytes});
                          },
-                         runtime_.Now() - age});
+                         runtime_.Now() - age, is_for_small_calls});
   }
 
   void RecordWrites(Duration duration, Duration latency, bool are_reads_delayed = false) {
@@ -57,6 +58,30 @@ TEST_F(CreditPoolTest, ServesAnyNumberOfClientsInOrderWithinTheLimit) {
     if (client_id < 200) {
       ASSERT_EQ(pool_.TryGrantCredit(client_id, kMebibyte), 0);
     }
+  }
+}
+
+TEST_F(CreditPoolTest, SmallCallsPrecedeOlderBulkWritesWhichKeepAQuarter) {
+  for (const std::uint64_t small_client_count : {1, 50}) {
+    const auto request_credit = [&](std::uint64_t client_id) {
+      const bool is_small = client_id < small_client_count;
+      RequestCredit(client_id, 100, is_small ? 0s : 1s, is_small);
+    };
+    for (std::uint64_t client_id = 100; client_id-- > 0;) request_credit(client_id);
+    double small_bytes = 0;
+    double bulk_bytes = 0;
+    for (int count = 0; !grants_.empty(); ++count) {
+      const Grant grant = grants_.front();
+      grants_.pop_front();
+      pool_.BeginWrite(grant.client_id, grant.size_bytes);
+      if (count < 1000) {
+        (grant.client_id < small_client_count ? small_bytes : bulk_bytes) +=
+            static_cast<double>(grant.size_bytes);
+        request_credit(grant.client_id);
+      }
+      pool_.EndWrite(grant.size_bytes);
+    }
+    EXPECT_NEAR(bulk_bytes / (small_bytes + bulk_bytes), 0.25, 0.02) << small_client_count;
   }
 }
 

@@ -50,6 +50,15 @@ TEST_F(CallQueueTest, BurstYieldsToOtherTasksAndIsNotRefused) {
   EXPECT_EQ(started_count, 12 * kIterationCalls + 1);
 }
 
+TEST_F(CallQueueTest, SmallCallsKeepAReserveBesideBatchesThatFillTheBound) {
+  PushBatches(CallQueue::kMaxPendingMutations / kIterationCalls + 1, kIterationCalls);
+  world.RunFor(1s);
+  EXPECT_EQ(refused_count, kIterationCalls);
+  PushCalls(CallQueue::kSmallCallReserveMutations + 1);
+  world.RunFor(1s);
+  EXPECT_EQ(refused_count, kIterationCalls + 1);
+}
+
 TEST_F(CallQueueTest, IterationEndsWithTheBatchThatFillsIt) {
   PushBatches(5, kIterationCalls - 1);
   std::size_t earlier_count = 0;
@@ -63,12 +72,12 @@ TEST_F(CallQueueTest, CallsAreRefusedWhileTooManyMutationsArePending) {
   constexpr std::size_t kBatchSize = 128;
   PushBatches(CallQueue::kMaxPendingMutations / kBatchSize, kBatchSize);
   world.RunFor(1s);
-  PushCalls(1);
+  PushBatches(1, kBatchSize);
   queue.FinishCall(kBatchSize);
-  PushCalls(kBatchSize + 1);
+  PushBatches(2, kBatchSize);
   world.RunFor(1s);
   EXPECT_EQ(started_count, CallQueue::kMaxPendingMutations + kBatchSize);
-  EXPECT_EQ(refused_count, 2);
+  EXPECT_EQ(refused_count, 2 * kBatchSize);
 }
 
 TEST_F(CallQueueTest, HugeBatchLeavesRoomForOtherCalls) {

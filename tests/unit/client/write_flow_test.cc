@@ -226,10 +226,11 @@ TEST_F(WriteFlowTest, BacklogIsGoneSoonAfterALastingOverload) {
 
 TEST_F(WriteFlowTest, WritesBeyondTheMemoryBudgetAreRefusedAtOnce) {
   const Call& large = StartWrite(64, kMaxValueBytes);
-  ExpectOutcome(StartWrite(1), StatusCode::kOverloaded);
+  ExpectOutcome(StartWrite(1, kMaxUncreditedWriteBytes), StatusCode::kOverloaded);
   EXPECT_LT(calls.back().latency, 1ms);
-  ExpectOutcome(large, StatusCode::kOk);
   ExpectOutcome(StartWrite(1), StatusCode::kOk);
+  ExpectOutcome(large, StatusCode::kOk);
+  ExpectOutcome(StartWrite(1, kMaxUncreditedWriteBytes), StatusCode::kOk);
 }
 
 // Each look-up returns the entry that the group has just refused.
