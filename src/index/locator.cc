@@ -117,6 +117,11 @@ void Locator::BroadcastQuery(const RoutingTarget& target, const KeyRange& range,
       });
 }
 
+std::vector<NodeId> Locator::ListHolders(const RoutingTarget& target) {
+  if (!IsIndexEnabled()) return {};
+  return context_.pages.GetHolders(context_.pages.FindPage(target.range, target.reverse));
+}
+
 std::vector<BucketDescriptor> Locator::ListHints(const RoutingTarget& target) {
   return ListKnownDescriptors(
       target,

@@ -38,6 +38,8 @@ class Locator {
   // lead back here. `done` may run inline.
   void FindNextHop(const RoutingTarget& target, bool was_forwarded,
                    std::span<const NodeId> unresponsive_nodes, Callback<NextHop> done);
+  // Returns the holders of the page in which `target` starts, or none without an index.
+  std::vector<NodeId> ListHolders(const RoutingTarget& target);
   // Returns what this node knows of `target` without asking another, in all slots.
   std::vector<BucketDescriptor> ListHints(const RoutingTarget& target);
   // Like ListHints, for an owner of some slots of `range`. Adds the owners of the other slots.

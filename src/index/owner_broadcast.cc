@@ -9,7 +9,9 @@ namespace {
 
 constexpr int kFanOut = 12;
 constexpr std::size_t kMaxQueries = 1024;
-constexpr Duration kQueryTimeout = std::chrono::milliseconds(250);
+constexpr Duration kMinQueryTimeout = std::chrono::milliseconds(250);
+// Three levels of the tree and the answer, each on a new connection, take six.
+constexpr int kRoundTripsPerQuery = 8;
 
 }  // namespace
 
@@ -52,7 +54,8 @@ std::uint64_t OwnerBroadcast::StartQuery(const KeyRange& range, bool reverse) {
   Query& query = queries_[query_id];
   query.range = range;
   query.timer = context_.runtime.Schedule(
-      kQueryTimeout, [this, query_id] { CompleteWaiters(query_id, /*timed_out=*/true); });
+      context_.transport.ScaleDelay(kMinQueryTimeout, kRoundTripsPerQuery),
+      [this, query_id] { CompleteWaiters(query_id, /*timed_out=*/true); });
 
   const Peer& self = context_.membership.self().peer;
   wire::OwnerQuery message;

@@ -5,7 +5,8 @@
 namespace rpstore {
 namespace {
 
-constexpr Duration kFetchTimeout = std::chrono::milliseconds(100);
+constexpr Duration kMinFetchTimeout = std::chrono::milliseconds(100);
+constexpr int kRoundTripsPerFetch = 4;
 
 // The mean node has as many entries as buckets, but one with little memory may hold large pages.
 std::size_t ComputeEntryLimit(const BucketHost& buckets) {
@@ -42,7 +43,8 @@ void PageStore::FetchPage(const KeyRange& page, NodeId holder, Task done) {
     const auto finished = fetch_waiters_.extract(waiters);
     for (Task& waiter : finished.mapped()) waiter();
   };
-  context_.CallNode(holder, MessageType::kFetchPage, request, kFetchTimeout,
+  context_.CallNode(holder, MessageType::kFetchPage, request,
+                    context_.transport.ScaleDelay(kMinFetchTimeout, kRoundTripsPerFetch),
                     std::move(handle_reply));
 }
 

@@ -116,7 +116,8 @@ void SectionCache::FetchPage(const KeyRange& range, bool omits_history,
     // Each node prefers one holder, whose connection it then reuses. Node ids are odd.
     const std::uint64_t rank = ToInteger(context_.membership.self().peer.id) / 2 + attempt;
     context_.transport.Call(
-        holders[rank % holders.size()], MessageType::kFetchPackedPage, request, {}, kFetchTimeout,
+        holders[rank % holders.size()], MessageType::kFetchPackedPage, request, {},
+        HedgedLookup::GetFirstHedgeDelay(context_.transport, kFetchTimeout),
         [this, weak_page, done = std::move(done)](const Result<Incoming>& reply) mutable {
           const std::shared_ptr<CachedPage> cached = weak_page.lock();
           wire::PackedPage packed;
@@ -131,7 +132,7 @@ void SectionCache::FetchPage(const KeyRange& range, bool omits_history,
           done(true);
         });
   };
-  page->lookup.Start(context_.runtime, kHedgeDelay, std::move(send));
+  page->lookup.Start(context_.runtime, context_.transport, kHedgeDelay, std::move(send));
 }
 
 void SectionCache::SendReply(const PendingReply& pending) {

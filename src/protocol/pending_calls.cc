@@ -11,17 +11,17 @@ constexpr Duration kScanIntervalPerCall = std::chrono::microseconds(1);
 
 }  // namespace
 
-void PendingCalls::Add(Key key, TimePoint deadline, Completion done) {
-  if (deadline < timer_deadline_) ArmTimer(deadline);
-  calls_.emplace(key, Call{deadline, std::move(done)});
+void PendingCalls::Add(Key key, Call call) {
+  if (call.deadline < timer_deadline_) ArmTimer(call.deadline);
+  calls_.emplace(key, std::move(call));
 }
 
-PendingCalls::Completion PendingCalls::Extract(Key key) {
+PendingCalls::Call PendingCalls::Extract(Key key) {
   const auto entry = calls_.find(key);
-  if (entry == calls_.end()) return nullptr;
-  Completion done = std::move(entry->second.done);
+  if (entry == calls_.end()) return {};
+  Call call = std::move(entry->second);
   calls_.erase(entry);
-  return done;
+  return call;
 }
 
 std::vector<PendingCalls::Key> PendingCalls::ListCalls(std::uint64_t connection_id) const {

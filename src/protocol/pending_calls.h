@@ -20,23 +20,23 @@ class PendingCalls {
  public:
   using Key = std::pair<std::uint64_t, std::uint64_t>;  // Connection id, call id.
   using Completion = Callback<Result<Incoming>>;
+  struct Call {
+    TimePoint send_time;
+    TimePoint deadline;
+    Completion done;
+  };
 
   // `on_timeout` runs for each call past its deadline, in key order, and must extract it.
   PendingCalls(Runtime& runtime, Callback<Key> on_timeout)
       : runtime_(runtime), on_timeout_(std::move(on_timeout)) {}
 
-  void Add(Key key, TimePoint deadline, Completion done);
-  // Removes the call and returns its completion, or null if it is not pending.
-  Completion Extract(Key key);
+  void Add(Key key, Call call);
+  // Removes the call and returns it. Its completion is null if it is not pending.
+  Call Extract(Key key);
   // Returns the keys in ascending order.
   std::vector<Key> ListCalls(std::uint64_t connection_id) const;
 
  private:
-  struct Call {
-    TimePoint deadline;
-    Completion done;
-  };
-
   std::vector<Key> SelectKeys(absl::FunctionRef<bool(Key, const Call&)> predicate) const;
   void ArmTimer(TimePoint deadline);
   void ExpireCalls();

@@ -16,6 +16,7 @@
 #include "protocol/frame.h"
 #include "protocol/peer_clocks.h"
 #include "protocol/pending_calls.h"
+#include "protocol/round_trip_estimator.h"
 #include "runtime/tls/revocation_list.h"
 
 namespace rpstore {
@@ -63,6 +64,13 @@ void RecordHandlerDuration(Metrics& metrics, MessageType type, Duration duration
                            "Handlers of messages that held the event loop for 1 ms or more.",
                            {{"type", std::string(GetMessageTypeLabel(type))}})
       .Observe(std::chrono::duration<double>(duration).count());
+}
+
+// Whether the recipient of a call of `type` replies without waiting for its disk or another node.
+bool IsAnsweredAtOnce(MessageType type) {
+  return type == MessageType::kPing || type == MessageType::kCheckTerm ||
+         type == MessageType::kFetchRoutes || type == MessageType::kGossip ||
+         type == MessageType::kFetchPage || type == MessageType::kFetchPackedPage;
 }
 
 class PooledTransport final : public Transport {
@@ -119,7 +127,7 @@ class PooledTransport final : public Transport {
     Channel& channel = trial != nullptr ? *trial : OpenChannel(peer, options.lane, now);
     if (!channel.connection) return PostFailure(std::move(done), channel.failure);
     dropped_connections_.RecordCall(channel, now);
-    StartCall(channel, type, {&body, options.attachment}, now + timeout, std::move(done));
+    StartCall(channel, type, {&body, options.attachment}, now, timeout, std::move(done));
   }
 
   void Reply(ReplyToken token, const MessageBody& body,
@@ -165,6 +173,16 @@ class PooledTransport final : public Transport {
   std::size_t GetUnsentBytes(ReplyToken token) const override {
     const Channel* channel = channels_.Find(token.connection_id);
     return channel == nullptr ? 0 : channel->connection->GetQueuedBytes();
+  }
+
+  Duration GetRoundTrip() const override {
+    const Duration round_trip = round_trips_.GetRoundTrip(runtime_.Now());
+    if (self_.node == NodeId{}) return round_trip;
+    return std::max(round_trip, runtime_.GetLoad().queue_delay);
+  }
+
+  void RecordRoundTrip(Duration round_trip) override {
+    round_trips_.RecordSample(round_trip, runtime_.Now());
   }
 
   TransportStats GetStats() const override { return stats_; }
@@ -256,12 +274,12 @@ class PooledTransport final : public Transport {
                                                  channel.connection->GetPeerCertificateId());
   }
 
-  void StartCall(Channel& channel, MessageType type, const OutgoingBody& body, TimePoint deadline,
-                 PendingCalls::Completion done) {
+  void StartCall(Channel& channel, MessageType type, const OutgoingBody& body, TimePoint now,
+                 Duration timeout, PendingCalls::Completion done) {
     Status status = SendFrame(channel, {FrameKind::kRequest, type, ++channel.last_call_id}, body);
     if (!status.ok()) return PostFailure(std::move(done), std::move(status));
     ++channel.pending_call_count;
-    pending_calls_.Add({channel.id, channel.last_call_id}, deadline, std::move(done));
+    pending_calls_.Add({channel.id, channel.last_call_id}, {now, now + timeout, std::move(done)});
   }
 
   // Starts a trial if one is due. Returns it if the call to `peer` should use it.
@@ -277,7 +295,7 @@ class PooledTransport final : public Transport {
                        .last_used_time = now});
     StartConnection(trial, runtime_.network().Connect(trial.destination.address));
     dropped_connections_.StartTrial(*suspect, trial);
-    StartCall(trial, MessageType::kPing, {}, now + dropped_connections_.GetTrialTimeout(),
+    StartCall(trial, MessageType::kPing, {}, now, dropped_connections_.GetTrialTimeout(),
               [this, id = trial.id](const Result<Incoming>& reply) {
                 FinishTrial(id, reply.has_value());
               });
@@ -444,22 +462,32 @@ class PooledTransport final : public Transport {
     }));
   }
 
-  PendingCalls::Completion ExtractCall(Channel& channel, std::uint64_t call_id) {
-    PendingCalls::Completion done = pending_calls_.Extract({channel.id, call_id});
-    if (done) --channel.pending_call_count;
-    return done;
+  PendingCalls::Call ExtractCall(Channel& channel, std::uint64_t call_id) {
+    PendingCalls::Call call = pending_calls_.Extract({channel.id, call_id});
+    if (call.done) --channel.pending_call_count;
+    return call;
+  }
+
+  void SampleReply(const Channel& channel, MessageType type, TimePoint send_time) {
+    if (IsAnsweredAtOnce(type) && send_time >= channel.handshake_time) {
+      RecordRoundTrip(runtime_.Now() - send_time);
+    } else if (self_.node == NodeId{}) {
+      // A writer may get no exact sample after its first ones.
+      const TimePoint now = runtime_.Now();
+      round_trips_.RecordUpperBound(now - send_time, now);
+    }
   }
 
   void FailCalls(Channel& channel, std::uint64_t max_call_id, const Status& status) {
     if (channel.pending_call_count == 0) return;
     for (const auto& [channel_id, call_id] : pending_calls_.ListCalls(channel.id)) {
-      if (call_id <= max_call_id) PostFailure(ExtractCall(channel, call_id), status);
+      if (call_id <= max_call_id) PostFailure(ExtractCall(channel, call_id).done, status);
     }
   }
 
   void FailExpiredCall(PendingCalls::Key key) {
     Channel& channel = *channels_.Find(key.first);
-    PostFailure(ExtractCall(channel, key.second),
+    PostFailure(ExtractCall(channel, key.second).done,
                 MakeStatus(StatusCode::kOutcomeUnknown, "no reply from {} before the timeout",
                            channel.destination.address));
   }
@@ -524,7 +552,12 @@ class PooledTransport final : public Transport {
     }
     const bool is_first_reply = channel.outbound && !channel.received_hello;
     RP_RETURN_IF_ERROR(channel.AcceptHeader(self_, header));
-    if (is_first_reply) channel.handshake_time = runtime_.Now();
+    if (is_first_reply) {
+      channel.handshake_time = runtime_.Now();
+      // A busy node postpones TLS handshakes, so their time is only better than no sample.
+      if (!runtime_.network().UsesTls() || !round_trips_.has_sample())
+        RecordRoundTrip(channel.handshake_time - channel.connect_time);
+    }
     if (is_client && is_first_reply) channels_.AddAliases(channel);
     return Status::Ok();
   }
@@ -576,8 +609,9 @@ class PooledTransport final : public Transport {
       channel.connection->SetTrafficClass(GetTrafficClass(channel, frame));
       return RunHandler(channel, {}, std::move(frame));
     }
-    PendingCalls::Completion done = ExtractCall(channel, frame.header.call_id);
+    auto [send_time, deadline, done] = ExtractCall(channel, frame.header.call_id);
     if (!done) return;
+    SampleReply(channel, frame.header.type, send_time);
     if (frame.header.kind != FrameKind::kReply) {
       return done(MakeError(DecodeStatus(frame.body.view())));
     }
@@ -676,6 +710,7 @@ class PooledTransport final : public Transport {
   std::vector<Callback<NodeId>> disconnect_listeners_;
   Callback<const Peer&, NodeId> wrong_node_listener_;
   PeerClocks clocks_{runtime_};
+  RoundTripEstimator round_trips_;
   const std::shared_ptr<TicketCache> tickets_ = std::make_shared<TicketCache>();
   ChannelPool channels_;
   DroppedConnectionDetector dropped_connections_{runtime_, channels_};

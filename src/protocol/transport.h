@@ -2,6 +2,7 @@
 
 #include <google/protobuf/message_lite.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -131,6 +132,17 @@ class Transport {
   virtual bool IsCallerConnected(ReplyToken token) const = 0;
   // Returns the bytes of earlier replies that wait to be sent to the caller of `token`.
   virtual std::size_t GetUnsentBytes(ReplyToken token) const = 0;
+
+  // See RoundTripEstimator. The samples are the calls that their recipients answer without another
+  // node. On a node, the result is at least the queue delay of its own event loop.
+  virtual Duration GetRoundTrip() const = 0;
+  // Adds a sample that the caller has derived from another kind of reply.
+  virtual void RecordRoundTrip(Duration round_trip) = 0;
+  // Returns `min_delay`, or the time of `round_trip_count` round trips if that is longer. Every
+  // timer that causes further messages uses it, so that slow nodes get no additional work.
+  Duration ScaleDelay(Duration min_delay, int round_trip_count) const {
+    return std::max(min_delay, round_trip_count * GetRoundTrip());
+  }
 
   virtual TransportStats GetStats() const = 0;
   // Ranks the clients by their requests of the last seconds, except operator commands. Visits every

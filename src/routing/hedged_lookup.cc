@@ -6,10 +6,19 @@
 
 namespace rpstore {
 
-void HedgedLookup::Start(Runtime& runtime, Duration first_hedge_delay, Sender send) {
+Duration HedgedLookup::GetFirstHedgeDelay(const Transport& transport, Duration min_hedge_delay) {
+  // With new connections, a node that must ask another answers after four round trips.
+  constexpr int kRoundTripsPerDelay = 6;
+  constexpr Duration kMaxDelay = std::chrono::seconds(4);
+  return std::min(transport.ScaleDelay(min_hedge_delay, kRoundTripsPerDelay), kMaxDelay);
+}
+
+void HedgedLookup::Start(Runtime& runtime, const Transport& transport, Duration min_hedge_delay,
+                         Sender send) {
   RP_CHECK(!is_pending());
   runtime_ = &runtime;
-  first_hedge_delay_ = first_hedge_delay;
+  transport_ = &transport;
+  min_hedge_delay_ = min_hedge_delay;
   send_ = std::move(send);
   attempt_count_ = failure_count_ = 0;
   SendAttempt();
@@ -18,11 +27,19 @@ void HedgedLookup::Start(Runtime& runtime, Duration first_hedge_delay, Sender se
 void HedgedLookup::SendAttempt() {
   if (attempt_count_ == kMaxAttempts) return Finish();
   const int index = attempt_count_++;
-  timer_ = runtime_->Schedule(first_hedge_delay_ * (1 << index), [this] { SendAttempt(); });
+  AwaitAttempt(Duration{});
   send_(index, guard_.Wrap([this, index](bool has_succeeded) {
     if (has_succeeded || ++failure_count_ == kMaxAttempts) return Finish();
     if (index + 1 == attempt_count_ && attempt_count_ < kMaxAttempts) SendAttempt();
   }));
+}
+
+// The delay is computed anew when it ends, since the round trips may have become longer.
+void HedgedLookup::AwaitAttempt(Duration waited_time) {
+  const Duration delay =
+      GetFirstHedgeDelay(*transport_, min_hedge_delay_) * (1 << (attempt_count_ - 1));
+  if (waited_time > Duration{} && delay <= waited_time) return SendAttempt();
+  timer_ = runtime_->Schedule(delay - waited_time, [this, delay] { AwaitAttempt(delay); });
 }
 
 void HedgedLookup::Finish() {

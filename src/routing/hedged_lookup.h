@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "runtime/runtime.h"
+#include "protocol/transport.h"
 
 namespace rpstore {
 
@@ -20,8 +20,10 @@ class HedgedLookup {
   HedgedLookup(const HedgedLookup&) = delete;
   HedgedLookup& operator=(const HedgedLookup&) = delete;
 
-  // Requires that the look-up is not pending.
-  void Start(Runtime& runtime, Duration first_hedge_delay, Sender send);
+  // Requires that the look-up is not pending. The first delay is `min_hedge_delay`, or more if the
+  // round trips of `transport` are long.
+  void Start(Runtime& runtime, const Transport& transport, Duration min_hedge_delay, Sender send);
+  static Duration GetFirstHedgeDelay(const Transport& transport, Duration min_hedge_delay);
   // `waiter` runs when the look-up next ends, with or without success. It may destroy the look-up.
   void AddWaiter(Task waiter) { waiters_.push_back(std::move(waiter)); }
 
@@ -31,10 +33,12 @@ class HedgedLookup {
 
  private:
   void SendAttempt();
+  void AwaitAttempt(Duration waited_time);
   void Finish();
 
   Runtime* runtime_ = nullptr;
-  Duration first_hedge_delay_{};
+  const Transport* transport_ = nullptr;
+  Duration min_hedge_delay_{};
   Sender send_;
   int attempt_count_ = 0;
   int failure_count_ = 0;

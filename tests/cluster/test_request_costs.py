@@ -4,7 +4,6 @@ import json
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from datetime import datetime, timezone
 
 import pytest
@@ -105,9 +104,7 @@ def test_slow_round_trips_cause_no_additional_forwards(rpstore, start_cluster):
         proxy.delay_seconds = 0.1
 
         def insert_with_new_client(route):
-            # On a busy machine, the forwards overload the proxy, and inserts time out.
-            with (rpstore.Client(",".join(proxy.addresses), timeout=20) as client,
-                  suppress(rpstore.Error)):
+            with rpstore.Client(",".join(proxy.addresses), timeout=20) as client:
                 insert_at_tail(rpstore, client, route)
 
         initial_count = cluster.sum_metrics()["rpstore_forwards_total"]
@@ -115,5 +112,4 @@ def test_slow_round_trips_cause_no_additional_forwards(rpstore, start_cluster):
             list(executor.map(insert_with_new_client, routes[::250]))
         forward_count = cluster.sum_metrics()["rpstore_forwards_total"] - initial_count
     # Each of the 20 inserts misses once, which needs at most two forwards.
-    with known_bug("slow-nodes-multiply-lookups"):
-        assert forward_count <= 4 * 20
+    assert forward_count <= 4 * 20

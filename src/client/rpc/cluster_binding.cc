@@ -115,7 +115,8 @@ std::size_t ClusterBinding::CountNextPings() const {
 }
 
 Duration ClusterBinding::GetConfirmationDelay() const {
-  if (!runtime_.network().UsesTls()) return kConfirmationDelay;
+  if (!runtime_.network().UsesTls())
+    return transport_.ScaleDelay(kConfirmationDelay, /*round_trip_count=*/2);
   return std::min(timeout_ / 3, 2 * (kConfirmationDelay + runtime_.Now() - round_start_time_));
 }
 

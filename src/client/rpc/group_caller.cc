@@ -12,6 +12,14 @@ using std::chrono::milliseconds;
 
 constexpr Duration kMaxStallThreshold = std::chrono::seconds(2);
 constexpr int kStallThresholdsPerTimeout = 3;
+constexpr int kRoundTripsPerCommit = 2;  // From the client to the leader, and to its followers.
+// Nodes add two hops to a miss, and one to a relayed write. Each may need a new connection, and a
+// relay's batch may wait for the previous one.
+constexpr int kRoundTripsPerMiss = kRoundTripsPerCommit + 4;
+constexpr int kRoundTripsPerRelayedWrite = kRoundTripsPerCommit + 3;
+// Up to this round-trip time, a direct write takes less than half of the smallest stall threshold.
+constexpr Duration kMaxPromptRoundTrip =
+    SharedCallerState::kMinStallThreshold / (2 * kRoundTripsPerCommit);
 // The largest threshold leaves a call no second attempt, so it must not outlast its cause.
 constexpr Duration kSlowReplyLifetime = std::chrono::seconds(5);
 // The replies of a node that resumes arrive together, and show no lasting slowness.
@@ -114,12 +122,20 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now,
   attempt.loss_check_time = now + SharedCallerState::kMinStallThreshold;
   attempt.awaits_handshake = context_.transport->NeedsTlsHandshake(attempt.target);
   if (attempt.awaits_handshake) attempt.timeout += LeaderResolver::kHandshakeAllowance;
+  attempt.round_trip_count = attempt.is_relayed                    ? kRoundTripsPerRelayedWrite
+                             : attempt.target.id == attempt.leader ? kRoundTripsPerCommit
+                                                                   : kRoundTripsPerMiss;
+  if (GetSlowRoundTrip() > Duration{}) {
+    if (!context_.transport->GetHandshakeTime(attempt.target)) ++attempt.round_trip_count;
+    attempt.timeout = std::max(attempt.timeout, 2 * EstimateMaxLatency(attempt.round_trip_count));
+  }
   return attempt;
 }
 
 void GroupCaller::RecordLatency(const Attempt& attempt, Duration retry_after) {
   const TimePoint now = context_.runtime.Now();
   const Duration latency = now - attempt.send_time;
+  shared_.round_trips.RecordSample(latency / attempt.round_trip_count, now);
   if (attempt.was_retransmitted) {
     context_.runtime.HitProbe("client.loss_recorded");
     shared_.slots.RecordLoss(attempt.target.id, attempt.send_time);
@@ -206,9 +222,24 @@ Duration GroupCaller::AdjustRelayedBackoff(const Attempt& attempt, Duration dela
   return kMinRelayedBackoff;
 }
 
+Duration GroupCaller::GetSlowRoundTrip() const {
+  const TimePoint now = context_.runtime.Now();
+  const Duration round_trip =
+      std::max(context_.transport->GetRoundTrip(),
+               now < shared_.slow_until ? shared_.round_trips.GetRoundTrip(now) : Duration{});
+  return round_trip > kMaxPromptRoundTrip ? round_trip : Duration{};
+}
+
+// The rest of the call's timeout must suffice to find a new leader.
+Duration GroupCaller::EstimateMaxLatency(int round_trip_count) const {
+  return std::min(GetSlowRoundTrip() * round_trip_count * 3 / 2, context_.timeout / 2);
+}
+
 Duration GroupCaller::GetStallThreshold() const {
-  if (context_.runtime.Now() >= shared_.slow_until) return SharedCallerState::kMinStallThreshold;
-  return std::min(shared_.latency.GetThreshold() + 2 * shared_.recent_retry_after,
+  const Duration threshold = context_.runtime.Now() >= shared_.slow_until
+                                 ? SharedCallerState::kMinStallThreshold
+                                 : shared_.latency.GetThreshold() + 2 * shared_.recent_retry_after;
+  return std::min(std::max(threshold, EstimateMaxLatency(kRoundTripsPerCommit)),
                   kMaxStallThreshold);
 }
 
@@ -224,7 +255,8 @@ bool GroupCaller::AreRepliesLate() const {
 }
 
 TimePoint GroupCaller::GetStallTime(const Attempt& attempt) const {
-  return attempt.send_time + GetExpectedLatency() +
+  return attempt.send_time +
+         std::max(GetExpectedLatency(), EstimateMaxLatency(attempt.round_trip_count)) +
          (attempt.awaits_handshake ? LeaderResolver::kHandshakeAllowance : Duration{});
 }
 
@@ -236,7 +268,8 @@ Duration GroupCaller::GetAttemptTimeout() const {
 TimePoint GroupCaller::GetFirstLookupTime(const Attempt& attempt) const {
   const bool is_leader_silent = !attempt.is_relayed && attempt.target.id == attempt.leader &&
                                 context_.health.GetSuspicion(attempt.target) == Suspicion::kSilent;
-  return is_leader_silent ? attempt.send_time + LeaderResolver::kLookupInterval
+  return is_leader_silent ? attempt.send_time + std::max(LeaderResolver::kLookupInterval,
+                                                         EstimateMaxLatency(kRoundTripsPerCommit))
                           : GetStallTime(attempt);
 }
 

@@ -7,6 +7,7 @@
 #include "client/rpc/leader_resolver.h"
 #include "client/rpc/relay_table.h"
 #include "client/rpc/request_slots.h"
+#include "protocol/round_trip_estimator.h"
 
 namespace rpstore::client {
 
@@ -30,6 +31,9 @@ struct SharedCallerState {
   // The stall threshold therefore grows by twice this much.
   Duration recent_retry_after{};
   TimePoint slow_until;  // The two estimates above apply until then.
+  // From the writes' latencies, divided by their round trips. It follows a change sooner than
+  // `latency`, and applies to paths of any length.
+  RoundTripEstimator round_trips;
   Duration own_delay{};  // The recent maximum, which applies until `own_delay_until`.
   TimePoint own_delay_until;
   TimePoint next_late_sample_time;
@@ -53,6 +57,7 @@ class GroupCaller {
     bool is_relayed = false;
     bool awaits_handshake = false;
     bool was_retransmitted = false;  // By TCP.
+    int round_trip_count = 0;        // In sequence, including those that open connections.
     TimePoint send_time;
     Duration timeout{};
     std::uint64_t generation = 0;  // The failures of concurrent attempts count as one.
@@ -109,6 +114,10 @@ class GroupCaller {
   // For a request whose recipient may only be slow. Beyond one per attempt timeout, the retry
   // budget must pay.
   bool TryAdmitResend(TimePoint now);
+  // Returns the round-trip time if it is too long for the fixed delays, and otherwise zero.
+  Duration GetSlowRoundTrip() const;
+  // Returns the time within which a reply that takes `round_trip_count` round trips should arrive.
+  Duration EstimateMaxLatency(int round_trip_count) const;
   // Returns whether most replies are late, so that a stall says little about its recipient.
   bool AreRepliesLate() const;
   // Returns whether `attempt` has reached a working recipient, so that a resend would only queue

@@ -243,15 +243,19 @@ void StartLocateBucket(Context& context, std::string key, SlotMask slot, TimePoi
                               *request.mutable_header());
     request.set_key(key);
     request.set_excluded_slots((~slot).bits());
-    context.transport->Call(peer, MessageType::kLocate, request, {}, context.timeout,
-                            [&context, key, slot, peer,
-                             on_result = std::move(on_result)](Result<Incoming> answer) mutable {
-                              wire::LocateReply reply;
-                              const Status status = context.ReceiveReply(peer, answer, reply);
-                              on_result(status.ok()
-                                            ? FindBucket(reply.header().adjustment(), key, slot)
-                                            : MakeError(status));
-                            });
+    context.transport->Call(
+        peer, MessageType::kLocate, request, {}, context.timeout,
+        [&context, key, slot, peer, send_time = context.runtime.Now(),
+         on_result = std::move(on_result)](Result<Incoming> answer) mutable {
+          wire::LocateReply reply;
+          const Status status = context.ReceiveReply(peer, answer, reply);
+          if (status.ok() && reply.is_leader_active()) {
+            context.transport->RecordRoundTrip((context.runtime.Now() - send_time) /
+                                               (1 + reply.header().forwards()));
+          }
+          on_result(status.ok() ? FindBucket(reply.header().adjustment(), key, slot)
+                                : MakeError(status));
+        });
   };
   context.StartOperation(std::make_unique<HedgedCall<LocatedBucket>>(
       context, group, deadline, std::move(send), std::move(done)));

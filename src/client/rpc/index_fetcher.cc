@@ -122,7 +122,7 @@ void IndexFetcher::FetchTable() {
           done(is_valid);
         });
   };
-  table_lookup_.Start(context_.runtime, GetHedgeDelay(), std::move(send));
+  table_lookup_.Start(context_.runtime, *context_.transport, GetHedgeDelay(), std::move(send));
 }
 
 void IndexFetcher::ApplyTable(const wire::RouteTable& table) {
@@ -209,7 +209,8 @@ void IndexFetcher::FetchSection(SectionMap::iterator entry, bool needs_pages) {
     return std::pair(context_.health.GetSuspicion(node),
                      context_.transport->NeedsTlsHandshake(node));
   });
-  section.lookup.Start(context_.runtime, GetHedgeDelay(section.servers.front()), std::move(send));
+  section.lookup.Start(context_.runtime, *context_.transport,
+                       GetHedgeDelay(section.servers.front()), std::move(send));
 }
 
 }  // namespace rpstore::client

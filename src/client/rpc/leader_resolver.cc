@@ -11,6 +11,12 @@ constexpr int kMaxRounds = 3;
 // If one of three zones is silent, one client in 729 finds its first six contacts there.
 constexpr int kMaxUnsuspendedFailures = 2;
 constexpr Duration kLookupTimeout = std::chrono::milliseconds(500);
+// The node asks a delegate, which asks the members.
+constexpr int kRoundTripsPerRound = 4;
+constexpr int kRoundsPerCallTimeout = 4;
+// A node that must replace two silent delegates answers within this time. A later answer shows long
+// round trips, of which it takes one to three.
+constexpr Duration kMaxFailoverLatency = std::chrono::milliseconds(190);
 
 }  // namespace
 
@@ -54,38 +60,56 @@ void LeaderResolver::AskNextNode(std::uint64_t id) {
   lookup.silent_nodes.push_back(node);
   const bool needs_handshake = context_.transport->NeedsTlsHandshake(node);
   // The stalled request has already waited for the handshake of its relay.
+  const Duration first_delay =
+      std::max(kLookupInterval * lookup.slowdown,
+               std::min(context_.transport->ScaleDelay({}, kRoundTripsPerRound),
+                        context_.timeout / kRoundsPerCallTimeout));
   const Duration delay =
-      kLookupInterval * (lookup.slowdown << lookup.round_count++) +
+      first_delay * (1 << lookup.round_count++) +
       (needs_handshake && node != lookup.relay ? kHandshakeAllowance : Duration{});
   lookup.timer = context_.runtime.Schedule(delay, [this, id] { AskNextNode(id); });
   // A timeout makes the node unreachable, and the client would connect to yet another.
-  const Duration timeout = needs_handshake ? context_.timeout : lookup.slowdown * kLookupTimeout;
+  const Duration timeout =
+      needs_handshake ? context_.timeout : first_delay * (kLookupTimeout / kLookupInterval);
   wire::LocateRequest request;
-  context_.FillRequestHeader(Epoch{}, kLookupTimeout, Suspicion::kSlow, *request.mutable_header());
+  context_.FillRequestHeader(Epoch{}, timeout, Suspicion::kSlow, *request.mutable_header());
   request.set_key(lookup.key);
   request.set_accepts_hint(true);
   request.set_group(ToInteger(lookup.group));
-  context_.transport->Call(node, MessageType::kLocate, request, {}, timeout,
-                           [this, id, node](const Result<Incoming>& result) {
-                             GroupAnswer answer{node};
-                             const Status status =
-                                 context_.ReceiveReply(node, result, answer.reply);
-                             if (status.code() != StatusCode::kOutcomeUnknown) {
-                               failed_lookup_count_ = 0;
-                               suspension_ = {};
-                             }
-                             const auto entry = lookups_.find(id);
-                             if (entry == lookups_.end()) return;
-                             std::erase(entry->second.silent_nodes, node);
-                             if (status.ok()) lookups_.extract(entry).mapped().done(answer);
-                           });
+  // The call outlasts that timeout, since a late reply shows that the node is only slow.
+  auto timer = context_.runtime.Schedule(timeout, [this, node] {
+    context_.health.SuspectNode(node, Suspicion::kUnreachable);
+    context_.view.ReplaceUnreachableContacts();
+  });
+  context_.transport->Call(
+      node, MessageType::kLocate, request, {}, std::max(timeout, context_.timeout),
+      [this, id, node, timer = std::move(timer), send_time = context_.runtime.Now(),
+       timeout](const Result<Incoming>& result) mutable {
+        timer = nullptr;
+        const Duration latency = context_.runtime.Now() - send_time;
+        if (!result && latency >= timeout && result.error().code() == StatusCode::kOutcomeUnknown)
+          return;
+        GroupAnswer answer{node};
+        const Status status = context_.ReceiveReply(node, result, answer.reply);
+        if (status.code() != StatusCode::kOutcomeUnknown) {
+          failed_lookup_count_ = 0;
+          suspension_ = {};
+        }
+        if (status.ok() && latency > kMaxFailoverLatency)
+          context_.transport->RecordRoundTrip(latency / 2);
+        const auto entry = lookups_.find(id);
+        if (entry == lookups_.end()) return;
+        std::erase(entry->second.silent_nodes, node);
+        if (status.ok()) lookups_.extract(entry).mapped().done(answer);
+      });
 }
 
 void LeaderResolver::ProbeLeader(GroupId group) {
   const Peer* leader = context_.view.FindLeader(group);
   if (leader == nullptr || !context_.health.TryStartProbe(*leader)) return;
   context_.runtime.HitProbe("client.unreachable_leader_probed");
-  context_.transport->Call(*leader, MessageType::kPing, wire::RequestHeader(), {}, kLookupTimeout,
+  context_.transport->Call(*leader, MessageType::kPing, wire::RequestHeader(), {},
+                           context_.transport->ScaleDelay(kLookupTimeout, kRoundTripsPerRound),
                            [this, node = *leader](const Result<Incoming>& answer) {
                              wire::ReplyHeader reply;
                              std::ignore = context_.ParseReply(node, answer, reply);

@@ -33,9 +33,11 @@ void RouteResolver::AwaitLookup(std::string_view key, Task resume) {
     std::unique_ptr<Timer> timer;
   };
   auto waiter = std::make_unique<Waiter>(Waiter{std::move(resume)});
-  waiter->timer = context_.runtime.Schedule(
-      std::min(kHedgeDelaysPerHold * fetcher_.GetHedgeDelay(), context_.timeout / 2),
-      [&task = waiter->resume] { std::exchange(task, nullptr)(); });
+  const Duration hedge_delay =
+      HedgedLookup::GetFirstHedgeDelay(*context_.transport, fetcher_.GetHedgeDelay());
+  waiter->timer =
+      context_.runtime.Schedule(std::min(kHedgeDelaysPerHold * hedge_delay, context_.timeout / 2),
+                                [&task = waiter->resume] { std::exchange(task, nullptr)(); });
   fetcher_.AwaitSection(key, [this, waiter = std::move(waiter)] {
     waiter->timer = nullptr;
     if (waiter->resume) context_.runtime.Defer(guard_.Wrap(std::move(waiter->resume)));
@@ -61,17 +63,18 @@ void RouteResolver::LocateKey(const std::string& key, Task done) {
       wire::LocateRequest request;
       request.set_key(key);
       request.set_accepts_hint(retry.failed_peers.size() == 1);
-      context_.FillRequestHeader(Epoch{}, kKeyLookupTimeout, Suspicion::kSlow,
-                                 *request.mutable_header());
+      const Duration timeout =
+          HedgedLookup::GetFirstHedgeDelay(*context_.transport, kKeyLookupTimeout);
+      context_.FillRequestHeader(Epoch{}, timeout, Suspicion::kSlow, *request.mutable_header());
       context_.transport->Call(
-          node, MessageType::kLocate, request, {}, kKeyLookupTimeout,
+          node, MessageType::kLocate, request, {}, timeout,
           [this, node, key, report = std::move(report)](const Result<Incoming>& answer) mutable {
             wire::LocateReply reply;
             std::ignore = context_.ReceiveReply(node, answer, reply);
             report(context_.view.FindOwner(key).group != GroupId{} || context_.view.is_transient());
           });
     };
-    lookup.Start(context_.runtime, kKeyHedgeDelay, std::move(send));
+    lookup.Start(context_.runtime, *context_.transport, kKeyHedgeDelay, std::move(send));
   }
   lookup.AddWaiter(std::move(done));
 }

@@ -12,6 +12,7 @@ constexpr std::uint64_t kMinEarlySampleCount = 8;
 constexpr std::uint64_t kMinSmallRepliesOnUnknownLink = 32;
 constexpr Duration kMinLateDelay = 10ms;
 constexpr int kMediansPerLateDelay = 4;
+constexpr int kRoundTripsPerLateDelay = 4;  // With a new connection and a barrier, it takes three.
 // When thousands of clients start together, their separate budgets limit nothing.
 constexpr Duration kInitialDelay = 75ms;
 constexpr int kMinAttemptsPerTimeout = 8;
@@ -57,7 +58,8 @@ bool HedgePolicy::MayOverloadLink() const {
 std::optional<Duration> HedgePolicy::GetEarlyDelay() const {
   if (MayOverloadLink()) return std::nullopt;
   if (round_trip_times_.sample_count() < kMinEarlySampleCount) return std::nullopt;
-  return std::max(kMinEarlyDelay, round_trip_times_.median() * 3 / 2);
+  return std::max(kMinEarlyDelay,
+                  std::max(round_trip_times_.median(), transport_.GetRoundTrip()) * 3 / 2);
 }
 
 Duration HedgePolicy::GetTakeoverDelay() const {
@@ -74,8 +76,12 @@ Duration HedgePolicy::GetLateDelay(RequestClass request_class, std::uint32_t dou
   const Duration delay =
       std::max(min_delay, latencies.sample_count() < 2 ? kInitialDelay
                                                        : kMediansPerLateDelay * latencies.median());
-  return std::min(delay * (1 << std::min(doubling_count, kMaxDoublings)),
-                  timeout / kMinAttemptsPerTimeout);
+  const int factor = 1 << std::min(doubling_count, kMaxDoublings);
+  // The medians follow a slow cluster late, and not at all while requests fail. A node gives up
+  // after half of the timeout.
+  return std::max(
+      std::min(factor * delay, timeout / kMinAttemptsPerTimeout),
+      std::min(transport_.ScaleDelay({}, factor * kRoundTripsPerLateDelay), timeout / 2));
 }
 
 bool HedgePolicy::TryLateHedge(bool is_unlikely_to_help) {

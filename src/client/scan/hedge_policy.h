@@ -6,6 +6,7 @@
 #include "client/rpc/token_budget.h"
 #include "client/scan/early_hedge_budget.h"
 #include "client/scan/median_latency.h"
+#include "protocol/transport.h"
 
 namespace rpstore::client {
 
@@ -28,6 +29,8 @@ class HedgePolicy {
     std::uint32_t busy_percent = 0;  // The higher of the node's and the client's.
     bool was_hedged_early = false;
   };
+
+  explicit HedgePolicy(const Transport& transport) : transport_(transport) {}
 
   // For a reply that covers some keys.
   void RecordReply(const Reply& reply);
@@ -61,6 +64,7 @@ class HedgePolicy {
   // Whether the client may have large replies on a slow link.
   bool MayOverloadLink() const;
 
+  const Transport& transport_;
   MedianLatency round_trip_times_;  // Of first requests, with the node's work.
   MedianLatency first_latencies_;
   MedianLatency stripe_latencies_;

@@ -204,7 +204,11 @@ TransferWindow::Reservation ScanHedger::TakeTransfer(const ScanCall& call) {
 }
 
 void ScanHedger::RefundUsefulHedges() {
+  // The hedge of a hedge was useless if the original request has been answered.
+  const bool has_late_answer = std::ranges::any_of(
+      hedged_calls_, [](const HedgedCall& hedged) { return hedged.call->is_answered(); });
   for (const HedgedCall& hedged : hedged_calls_) {
+    if (has_late_answer && hedged.call->plan().hedge_count > 0) continue;
     if (!hedged.is_early && !hedged.call->is_answered()) policy_.RefundLateHedge();
   }
 }

@@ -14,6 +14,7 @@ struct ReadState {
   ReadState(Runtime& runtime, Transport& transport, const ClusterView& view,
             const NodeHealth& health, const ClientOptions& options)
       : replicas(runtime, view, health),
+        hedge_policy(transport),
         small_scan_budget(runtime, options.read_budget_bytes / 2),
         large_scan_budget(runtime, options.read_budget_bytes / 2),
         decode_budget(runtime, options.read_budget_bytes / 2),

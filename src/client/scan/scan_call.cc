@@ -7,6 +7,9 @@
 namespace rpstore::client {
 namespace {
 
+// The latency of a larger reply includes the time of its transfer.
+constexpr std::size_t kMaxSampledReplyBytes = std::size_t{16} << 10;
+
 bool HasCoveringPiece(const wire::ScanReply& reply) {
   return absl::c_any_of(reply.pieces(),
                         [](const wire::ScanPiece& piece) { return piece.code() == 0; });
@@ -58,11 +61,15 @@ void ScanCall::RecordReply(const Incoming& answer, const wire::ScanReply& reply)
   const bool is_covering = HasCoveringPiece(reply);
   if (reply.header().forwards() == 0 && (is_covering || reply.header().busy_percent() > 0))
     reads.replicas.RecordLoad(answer.sender, reply.header());
-  if (!is_covering) return;
   using std::chrono::microseconds;
   // The wait in a barrier is for other nodes.
   const Duration latency =
       times_.reply_time - times_.send_time - microseconds(reply.barrier_time_us());
+  if ((is_covering || reply.has_redirect()) && answer.attachment.size() <= kMaxSampledReplyBytes) {
+    context_.transport->RecordRoundTrip((latency - microseconds(reply.read_time_us())) /
+                                        (1 + reply.header().forwards()));
+  }
+  if (!is_covering) return;
   if (latency > reads.hedge_policy.GetLateDelay(GetRequestClass(), 0, context_.timeout)) {
     context_.health.RecordLateAnswer(plan_.target, times_.send_time);
   } else {

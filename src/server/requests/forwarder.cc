@@ -18,9 +18,13 @@ constexpr Duration kMaxSuspicionAge = milliseconds(5000);
 constexpr Duration kMinLeaderSuspicionAge = milliseconds(300);
 // A request is forwarded only to a leader that this replica has heard from this recently.
 constexpr Duration kMaxLeaderSilence = milliseconds(150);
-// Gossip takes seconds to report a silent page holder, so a read that the client is repeating moves
-// on to the next holder after this time. A stalled write benefits through the client's locate.
-constexpr Duration kPageHolderTimeout = milliseconds(120);
+// Gossip takes seconds to report a silent page holder, so a read that the client is repeating also
+// goes to the next holder after this time. A stalled write benefits through the client's locate.
+constexpr Duration kMinHedgeDelay = milliseconds(120);
+constexpr Duration kMinFirstLocalHedgeDelay = milliseconds(60);
+// With new connections, a holder's hint takes two round trips, and a reply of the owner five.
+constexpr int kRoundTripsPerHintDelay = 4;
+constexpr int kRoundTripsPerReplyDelay = 8;
 
 bool IsUnresponsive(const wire::RequestHeader& header, NodeId node) {
   return absl::c_linear_search(header.unresponsive_nodes(), ToInteger(node));
@@ -57,6 +61,10 @@ TimePoint GetStartTime(const Incoming& incoming, std::uint32_t waited_ms) {
   return incoming.GetEarliestArrivalTime() - milliseconds(waited_ms);
 }
 
+TimePoint GetReadStartTime(const Incoming& incoming, const wire::RequestHeader& header) {
+  return incoming.arrival_time - milliseconds(header.waited_ms());
+}
+
 std::uint32_t ComputeWaitedMs(TimePoint start_time, TimePoint now) {
   return std::clamp<std::int64_t>((now - start_time) / milliseconds(1), 0, UINT32_MAX);
 }
@@ -69,9 +77,11 @@ Forwarder::Forwarder(const NodeContext& context, Locator& locator)
       forwards_(context.metrics.GetCounter("forwards_total",
                                            "Requests that this node passed to another.")) {}
 
-void Forwarder::ForwardToOwner(std::unique_ptr<ForwardedRequest> request) {
+void Forwarder::ForwardToOwner(const std::shared_ptr<ForwardedRequest>& request) {
   const wire::RequestHeader& header = request->request_header();
-  const RoutingTarget target = request->target;
+  const RoutingTarget& target = request->target;
+  request->hedge_timer_ = nullptr;
+  if (RefuseIfExpired(*request, {})) return;
   if (pending_count_ >= kMaxPendingForwards) {
     return SendFailure(
         *request, {},
@@ -97,6 +107,15 @@ void Forwarder::ForwardToOwner(std::unique_ptr<ForwardedRequest> request) {
         *request, {.descriptors = locator_.ListHints(target)},
         MakeStatus(StatusCode::kMisdirected, "no owner after {} forwards", header.forwards()));
   }
+  request->awaits_holders_ = !PreventNeedlessSubstitute(*request);
+  if (request->awaits_holders_) {
+    context_.runtime.HitProbe("forwarder.slow_holders_awaited");
+    // The call to an overdue holder is pending, and owns the request.
+    request->hedge_timer_ = context_.runtime.Schedule(
+        GetHedgeDelay(*request),
+        [this, weak_request = std::weak_ptr(request)] { ForwardToOwner(weak_request.lock()); });
+    return;
+  }
   std::vector<NodeId> unresponsive_nodes;
   for (const std::uint64_t node : header.unresponsive_nodes()) {
     if (NodeId{node} != context_.membership.self().peer.id)
@@ -104,19 +123,61 @@ void Forwarder::ForwardToOwner(std::unique_ptr<ForwardedRequest> request) {
   }
   ++pending_count_;
   locator_.FindNextHop(target, /*was_forwarded=*/header.forwards() > 0, unresponsive_nodes,
-                       [this, request = std::move(request)](NextHop hop) mutable {
+                       [this, request](NextHop hop) {
                          --pending_count_;
-                         TakeHop(std::move(request), std::move(hop));
+                         if (!request->is_answered_) TakeHop(request, std::move(hop));
                        });
 }
 
-void Forwarder::ForwardToLeader(std::unique_ptr<ForwardedRequest> request, BucketGroup& group) {
+bool Forwarder::RefuseIfExpired(ForwardedRequest& request, const NextHop& hop) {
+  const bool is_write = request.type() == MessageType::kWrite;
+  // A leader admits no write after half of its timeout.
+  const Duration timeout = GetRequestTimeout(request.request_header()) / (is_write ? 2 : 1);
+  if (context_.runtime.Now() <= request.start_time + timeout) return false;
+  context_.runtime.HitProbe("forwarder.expired_request_refused");
+  SendFailure(request, hop,
+              {is_write ? StatusCode::kOverloaded : StatusCode::kUnavailable,
+               "the request expired before it reached its owner"});
+  return true;
+}
+
+bool Forwarder::PreventNeedlessSubstitute(ForwardedRequest& request) {
+  wire::RequestHeader& header = request.request_header();
+  // The list of a forwarded request has already been checked by its sender.
+  const bool has_tried = !request.unreachable_nodes_.empty() || !request.overdue_holders_.empty();
+  if (header.unresponsive_nodes().empty() || (header.forwards() > 0 && !has_tried)) return true;
+  std::vector<NodeId> holders = locator_.ListHolders(request.target);
+  if (absl::c_linear_search(holders, context_.membership.self().peer.id)) return true;
+  const auto responsive_count =
+      absl::c_count_if(holders, [&](NodeId holder) { return !IsUnresponsive(header, holder); });
+  if (responsive_count > 1 || (responsive_count == 1 && !has_tried)) return true;
+  std::erase_if(holders, [&](NodeId holder) {
+    return absl::c_linear_search(request.unreachable_nodes_, holder);
+  });
+  // The pings travel with the request to the last holder, so that they delay no substitute.
+  silence_detector_.ProbeNodes(holders);
+  if (responsive_count == 1) return true;
+  std::erase_if(holders, [this](NodeId holder) { return silence_detector_.IsSilent(holder); });
+  if (holders.empty()) return true;
+  std::erase_if(holders, [&](NodeId holder) {
+    return absl::c_linear_search(request.overdue_holders_, holder);
+  });
+  if (holders.empty()) return false;
+  const NodeId holder = holders[context_.runtime.random()() % holders.size()];
+  auto& listed = *header.mutable_unresponsive_nodes();
+  listed.erase(std::remove(listed.begin(), listed.end(), ToInteger(holder)), listed.end());
+  header.set_has_unresponsive_seed(true);  // The request remains a repeated one.
+  return true;
+}
+
+void Forwarder::ForwardToLeader(const std::shared_ptr<ForwardedRequest>& request,
+                                BucketGroup& group) {
   const wire::RequestHeader& header = request->request_header();
   const std::optional<Peer> leader = FindActiveLeader(group.replica());
   NextHop hop{.descriptors = group.ListBuckets(request->target.range, 1, false)};
   if (leader && leader->id != context_.membership.self().peer.id &&
       header.forwards() < kMaxForwards && pending_count_ < kMaxPendingForwards) {
-    return SendToPeer(std::move(request), *leader, std::move(hop));
+    return SendToPeer(request, *leader, std::move(hop));
   }
   SendFailure(*request, hop,
               MakeStatus(StatusCode::kNotLeader, "group {:016x} has no reachable leader",
@@ -127,6 +188,8 @@ const Peer* Forwarder::SelectPeer(const std::vector<Peer>& candidates, NodeId pr
                                   const wire::RequestHeader& header) {
   const auto& nodes = context_.membership.nodes();
   const TimePoint now = context_.runtime.Now();
+  const Duration min_leader_age =
+      context_.transport.ScaleDelay(kMinLeaderSuspicionAge, kRoundTripsPerReplyDelay);
   const Peer* best = nullptr;
   std::tuple<bool, bool, bool, std::uint64_t> best_cost;
   for (const Peer& peer : candidates) {
@@ -134,8 +197,7 @@ const Peer* Forwarder::SelectPeer(const std::vector<Peer>& candidates, NodeId pr
     const auto node = nodes.find(peer.id);
     bool suspected = node != nodes.end() && !node->second.up;
     if (const auto entry = unanswered_since_.find(peer.id); entry != unanswered_since_.end()) {
-      suspected |=
-          now - entry->second > (peer.id == preferred ? kMinLeaderSuspicionAge : kMinSuspicionAge);
+      suspected |= now - entry->second > (peer.id == preferred ? min_leader_age : kMinSuspicionAge);
       if (now - entry->second > kMaxSuspicionAge) unanswered_since_.erase(entry);
     }
     const std::tuple cost(IsUnresponsive(header, peer.id), suspected, peer.id != preferred,
@@ -148,14 +210,14 @@ const Peer* Forwarder::SelectPeer(const std::vector<Peer>& candidates, NodeId pr
   return best;
 }
 
-void Forwarder::TakeHop(std::unique_ptr<ForwardedRequest> request, NextHop hop) {
+void Forwarder::TakeHop(const std::shared_ptr<ForwardedRequest>& request, NextHop hop) {
   GroupRoute route = locator_.adjustments().FindRoute(hop.owner).value_or(GroupRoute{});
   for (const NodeId holder : hop.page_holders) {
     const auto node = context_.membership.nodes().find(holder);
     if (node != context_.membership.nodes().end()) route.members.push_back(node->second.peer);
   }
   std::erase_if(route.members, [&](const Peer& peer) {
-    return absl::c_linear_search(request->unreachable_nodes, peer.id);
+    return absl::c_linear_search(request->unreachable_nodes_, peer.id);
   });
   // A scan that two forwards did not deliver has probably met a follower that lags behind a
   // handoff.
@@ -164,7 +226,7 @@ void Forwarder::TakeHop(std::unique_ptr<ForwardedRequest> request, NextHop hop) 
   const NodeId preferred = needs_leader ? route.leader : NodeId{};
   if (const Peer* peer = SelectPeer(route.members, preferred, request->request_header())) {
     if (request->TryRedirect(*peer)) return SendReply(*request, hop, {});
-    return SendToPeer(std::move(request), *peer, std::move(hop));
+    return SendToPeer(request, *peer, std::move(hop));
   }
   if (context_.membership.cluster_id() == ClusterId{}) {
     return SendFailure(
@@ -177,60 +239,96 @@ void Forwarder::TakeHop(std::unique_ptr<ForwardedRequest> request, NextHop hop) 
                          request->target.range.ToString()));
 }
 
-void Forwarder::SendToPeer(std::unique_ptr<ForwardedRequest> request, const Peer& peer,
+void Forwarder::SendToPeer(const std::shared_ptr<ForwardedRequest>& request, const Peer& peer,
                            NextHop hop) {
+  if (RefuseIfExpired(*request, hop)) return;
+  const TimePoint now = context_.runtime.Now();
   forwards_.Increment();
   ++pending_count_;
-  unanswered_since_.try_emplace(peer.id, context_.runtime.Now());
-  ForwardedRequest& message = *request;
-  wire::RequestHeader& header = message.request_header();
-  header.set_forwards(header.forwards() + 1);
-  if (message.start_time) {
-    header.set_waited_ms(ComputeWaitedMs(*message.start_time, context_.runtime.Now()));
-  }
+  unanswered_since_.try_emplace(peer.id, now);
+  wire::RequestHeader& header = request->request_header();
   const bool is_repeated = !header.unresponsive_nodes().empty() || header.has_unresponsive_seed();
-  message.skip_silent_holder = !hop.page_holders.empty() && message.type() != MessageType::kWrite &&
-                               is_repeated &&
-                               message.unreachable_nodes.size() < PageDirectory::kMinHolderCount;
+  if (!hop.page_holders.empty() && request->type() != MessageType::kWrite &&
+      (is_repeated || request->is_local) &&
+      request->overdue_holders_.size() < PageDirectory::kMinHolderCount) {
+    ScheduleHedge(request, peer.id, Duration{});
+  }
+  header.set_forwards(header.forwards() + 1);
+  header.set_waited_ms(ComputeWaitedMs(request->start_time, now));
   context_.transport.Call(
-      peer, message.type(), message.request(), {.lane = Lane::kBulk},
-      message.skip_silent_holder ? kPageHolderTimeout : GetRequestTimeout(header),
-      [this, request = std::move(request), peer_id = peer.id,
-       hop = std::move(hop)](const Result<Incoming>& result) mutable {
+      peer, request->type(), request->request(), {.lane = Lane::kBulk},
+      request->start_time + GetRequestTimeout(header) - now,
+      [this, request, peer_id = peer.id, hop = std::move(hop)](const Result<Incoming>& result) {
         --pending_count_;
-        OnPeerResult(std::move(request), peer_id, hop, result);
+        if (result) unanswered_since_.erase(peer_id);
+        if (!request->is_answered_) OnPeerResult(request, peer_id, hop, result);
       });
+  header.set_forwards(header.forwards() - 1);
 }
 
-void Forwarder::OnPeerResult(std::unique_ptr<ForwardedRequest> request, NodeId peer,
+Duration Forwarder::GetHedgeDelay(const ForwardedRequest& request) const {
+  if (!request.is_local)
+    return context_.transport.ScaleDelay(kMinHedgeDelay, kRoundTripsPerReplyDelay);
+  return context_.transport.ScaleDelay(
+      request.overdue_holders_.empty() ? kMinFirstLocalHedgeDelay : kMinHedgeDelay,
+      kRoundTripsPerHintDelay);
+}
+
+// The delay is computed anew when it ends, since the round trips may have become longer.
+void Forwarder::ScheduleHedge(const std::shared_ptr<ForwardedRequest>& request, NodeId holder,
+                              Duration waited_time) {
+  if (const Duration delay = GetHedgeDelay(*request); delay > waited_time) {
+    request->hedge_timer_ = context_.runtime.Schedule(
+        delay - waited_time, [=, this, weak_request = std::weak_ptr(request)] {
+          ScheduleHedge(weak_request.lock(), holder, delay);
+        });
+    return;
+  }
+  context_.runtime.HitProbe("forwarder.holder_overdue");
+  request->overdue_holders_.push_back(holder);
+  request->request_header().add_unresponsive_nodes(ToInteger(holder));
+  ForwardToOwner(request);
+}
+
+void Forwarder::OnPeerResult(const std::shared_ptr<ForwardedRequest>& request, NodeId peer,
                              const NextHop& hop, const Result<Incoming>& result) {
   if (result && result->ParseBody(request->reply())) {
-    unanswered_since_.erase(peer);
     const bool exhausted = request->reply_header().forwards() >= kMaxForwards;
     if (hop.owner != GroupId{} && exhausted && request->IsMisdirected())
       locator_.ReportWrongOwner(request->target);
     const bool has_memory = request->AdmitAttachment(result->attachment.size());
     return SendReply(*request, hop, has_memory ? result->attachment : Slice());
   }
-  if (result ||
-      (result.error().code() != StatusCode::kUnavailable && !request->skip_silent_holder)) {
+  wire::RequestHeader& header = request->request_header();
+  const bool is_write = request->type() == MessageType::kWrite;
+  // A holder that has only been too slow is no reason for a substitute.
+  const bool has_lost_holder =
+      !result && !is_write && !hop.page_holders.empty() &&
+      result.error().code() == StatusCode::kOutcomeUnknown &&
+      context_.runtime.Now() < request->start_time + GetRequestTimeout(header);
+  if (result || (result.error().code() != StatusCode::kUnavailable && !has_lost_holder)) {
+    header.set_forwards(header.forwards() + 1);
     // The peer may have executed the request, so this is no refusal of a write.
-    const bool is_write = request->type() == MessageType::kWrite;
     return SendFailure(
         *request, hop,
         MakeStatus(is_write ? StatusCode::kOutcomeUnknown : StatusCode::kUnavailable,
                    "forwarding failed: {}", result ? "malformed reply" : result.error().message()));
   }
   // The request is a read, or certainly did not reach `peer`.
-  wire::RequestHeader& header = request->request_header();
-  header.set_forwards(header.forwards() - 1);
   if (hop.owner == GroupId{} && hop.page_holders.empty()) {
     return SendFailure(*request, hop, {StatusCode::kNotLeader, result.error().message()});
   }
-  header.add_unresponsive_nodes(ToInteger(peer));
-  request->unreachable_nodes.push_back(peer);
-  if (hop.page_holders.empty()) return TakeHop(std::move(request), hop);
-  ForwardToOwner(std::move(request));
+  request->unreachable_nodes_.push_back(peer);
+  if (hop.page_holders.empty()) {
+    header.add_unresponsive_nodes(ToInteger(peer));
+    return TakeHop(request, hop);
+  }
+  if (!absl::c_linear_search(request->overdue_holders_, peer)) {
+    header.add_unresponsive_nodes(ToInteger(peer));
+  } else if (!request->awaits_holders_) {
+    return;  // Another node has been asked.
+  }
+  ForwardToOwner(request);
 }
 
 void Forwarder::SendFailure(ForwardedRequest& request, const NextHop& hop, const Status& status) {
@@ -241,6 +339,8 @@ void Forwarder::SendFailure(ForwardedRequest& request, const NextHop& hop, const
 }
 
 void Forwarder::SendReply(ForwardedRequest& request, const NextHop& hop, const Slice& attachment) {
+  request.is_answered_ = true;
+  request.hedge_timer_ = nullptr;
   wire::ReplyHeader& header = request.reply_header();
   if (hop.broadcast) header.set_broadcast(true);
   if (!hop.descriptors.empty())

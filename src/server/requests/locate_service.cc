@@ -18,6 +18,12 @@ void LocateService::HandleRequest(const Incoming& incoming) {
     return context_.transport.ReplyError(
         incoming.reply_token, {StatusCode::kInvalidArgument, "malformed locate request"});
   }
+  const TimePoint start_time = GetReadStartTime(incoming, request.header());
+  if (context_.runtime.Now() > start_time + GetRequestTimeout(request.header())) {
+    context_.runtime.HitProbe("lookup.expired_request_refused");
+    return context_.transport.ReplyError(
+        incoming.reply_token, {StatusCode::kOverloaded, "the look-up expired in the node's queue"});
+  }
   const RoutingTarget target{.range = KeyRange::ForKey(request.key()),
                              .needs_whole_page = request.needs_whole_page(),
                              .slots = ~SlotMask(request.excluded_slots())};
@@ -36,8 +42,8 @@ void LocateService::HandleRequest(const Incoming& incoming) {
     return AnswerAsFormerOwner(target, *presumed_owner, incoming.reply_token);
   }
   if (owner != nullptr) return AnswerAsOwner(request, *owner, incoming.reply_token);
-  forwarder_.ForwardToOwner(
-      std::make_unique<ForwardedLocate>(std::move(request), target, incoming.reply_token));
+  forwarder_.ForwardToOwner(std::make_shared<ForwardedLocate>(std::move(request), target,
+                                                              incoming.reply_token, start_time));
 }
 
 void LocateService::AnswerPoll(const wire::LocateRequest& request, ReplyToken token) {

@@ -178,6 +178,12 @@ void ScanService::HandleScan(const Incoming& incoming) {
   Result<std::vector<KeyRegion>> regions = ParseScan(incoming, scan.request);
   if (!regions) return context_.transport.ReplyError(scan.reply_token, regions.error());
   scan.regions = std::move(*regions);
+  scan.start_time = GetReadStartTime(incoming, scan.request.header());
+  if (context_.runtime.Now() > scan.GetDeadline()) {
+    context_.runtime.HitProbe("scan.expired_request_refused");
+    return RefuseScan(scan.reply_token, scan.regions,
+                      {StatusCode::kUnavailable, "the read expired before the node received it"});
+  }
   RemoveExcessRegions(scan.request.reverse(), scan.regions);
   const std::size_t size_bytes = incoming.body.size();
   const bool is_small =
@@ -188,9 +194,7 @@ void ScanService::HandleScan(const Incoming& incoming) {
 void ScanService::QueueScan(ParsedScan scan) {
   const auto queued = std::make_shared<ParsedScan>(std::move(scan));
   const auto start = [this, queued] {
-    if (context_.runtime.Now() - queued->arrival_time <=
-        GetRequestTimeout(queued->request.header()))
-      return StartScan(*queued);
+    if (context_.runtime.Now() <= queued->GetDeadline()) return StartScan(*queued);
     RefuseScan(queued->reply_token, queued->regions,
                {StatusCode::kOverloaded, "the read waited at the node for its whole timeout"});
   };
@@ -217,13 +221,14 @@ void ScanService::StartScan(ParsedScan& scan) {
     if (request.max_bytes() == 0 || request.max_bytes() > kMaxForwardedReplyBytes)
       request.set_max_bytes(kMaxForwardedReplyBytes);
     request.clear_term_claims();  // The follower checks its fences against this node only.
-    auto forwarded = std::make_unique<ForwardedScan>(std::move(request), target, token);
+    auto forwarded =
+        std::make_shared<ForwardedScan>(std::move(request), target, token, scan.start_time);
     forwarded->admission = &admission_;
     for (const KeyRange& page :
          locator_.pages().ListPages(target.range, max_page_count, target.reverse)) {
       if (page.low > target.range.low) forwarded->page_bounds.push_back(page.low);
     }
-    return forwarder_.ForwardToOwner(std::move(forwarded));
+    return forwarder_.ForwardToOwner(forwarded);
   }
 
   Result<std::shared_ptr<const query::RecordQuery>> query =
@@ -267,8 +272,7 @@ void ScanService::StartScan(ParsedScan& scan) {
       std::make_shared<ScanExecution>(context_, locator_, admission_, scheduler_, request,
                                       std::move(regions), std::move(send_reply));
   if (*query != nullptr) execution->SetQuery(std::move(*query), guard_);
-  execution->Start(std::move(groups), std::move(execution_tokens), token,
-                   scan.arrival_time + GetRequestTimeout(request.header()));
+  execution->Start(std::move(groups), std::move(execution_tokens), token, scan.GetDeadline());
 }
 
 ExecutionTokens ScanService::AcquireExecutionTokens(std::span<BucketGroup* const> groups) {

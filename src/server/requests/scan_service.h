@@ -25,6 +25,9 @@ class ScanService {
     Duration socket_delay{};  // From the arrival until the handler.
     wire::ScanRequest request;
     std::vector<KeyRegion> regions;  // Those of `request` that the node will read.
+    TimePoint start_time;            // See GetReadStartTime.
+
+    TimePoint GetDeadline() const { return start_time + GetRequestTimeout(request.header()); }
   };
 
   void HandleScan(const Incoming& incoming);

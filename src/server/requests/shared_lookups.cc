@@ -16,10 +16,16 @@ constexpr std::size_t kDelegateCount = 32;
 // Fewer simultaneous queries in the whole cluster are no reason for the extra hop of a relay.
 constexpr int kMinHotQueryCount = 64;
 constexpr int kMaxRounds = 3;
-constexpr Duration kFirstRoundTimeout = milliseconds(60);  // Doubles with each round.
-constexpr milliseconds kRequestTimeout{500};
-// No reply comes after kRequestTimeout, and the waiters accumulate until they are answered at once.
-constexpr Duration kMaxRoundTimeout = 2 * kRequestTimeout;
+constexpr Duration kMinRoundTimeout = milliseconds(60);  // Doubles with each round.
+// Through a delegate, and with new connections, an answer takes four round trips.
+constexpr int kRoundTripsPerRound = 6;
+// The waiters accumulate until they are answered at once.
+constexpr Duration kMaxRoundTimeout = std::chrono::seconds(4);
+// A node gets one query at a time, so a lost one blocks the next for this long.
+constexpr Duration kMinQueryTimeout = std::chrono::seconds(1);
+// The forwarder asks the other holders and a substitute by itself within this many round timeouts.
+constexpr int kRoundTimeoutsPerIndexQuery = 8;
+constexpr Duration kMaxLatencySample = milliseconds(500);
 // A reply about a group delays the news of an election by as long as it is reused.
 constexpr Duration kElectionReplyLifetime = milliseconds(10);
 constexpr Duration kActiveLeaderReplyLifetime = milliseconds(100);
@@ -34,10 +40,12 @@ constexpr Duration kMaxUnacknowledgedTime = milliseconds(200);
 // A request of this node itself, whose reply goes to a callback.
 class LocalLocate final : public ForwardedLocate {
  public:
-  LocalLocate(wire::LocateRequest request, RoutingTarget routing_target,
+  LocalLocate(wire::LocateRequest request, RoutingTarget routing_target, TimePoint start,
               Callback<const wire::LocateReply&> done)
-      : ForwardedLocate(std::move(request), std::move(routing_target), {}),
-        done_(std::move(done)) {}
+      : ForwardedLocate(std::move(request), std::move(routing_target), {}, start),
+        done_(std::move(done)) {
+    is_local = true;
+  }
 
   void FinishReply() override { done_(reply()); }
 
@@ -100,7 +108,7 @@ void SharedLookups::FindOwner(Query query, const wire::RequestHeader& header, Co
   if (is_first) {
     lookup.start_time = context_.runtime.Now();
     *lookup.request.mutable_header() = header;
-    lookup.request.mutable_header()->set_timeout_ms(kRequestTimeout.count());
+    lookup.request.mutable_header()->clear_waited_ms();
     lookup.request.set_key(query.key);
   } else {
     context_.runtime.HitProbe("lookup.shared");
@@ -116,7 +124,7 @@ void SharedLookups::FindOwner(Query query, const wire::RequestHeader& header, Co
 // the writes do. Polls then start look-ups at a rate that falls with their latency, and gossip
 // reports most new leaders.
 bool SharedLookups::TryAdmitPoll(GroupId group) {
-  const Duration latency = std::max(mean_latency_, context_.runtime.GetLoad().queue_delay);
+  const Duration latency = std::max(mean_latency_, context_.transport.GetRoundTrip());
   const std::optional<GroupRoute> route = locator_.adjustments().FindRoute(group);
   if (latency < kMaxPromptLatency || !route) return true;
   const TimePoint now = context_.runtime.Now();
@@ -133,8 +141,7 @@ bool SharedLookups::TryAdmitPoll(GroupId group) {
 
 void SharedLookups::RecordLatency(Duration latency) {
   constexpr int kSmoothedSampleCount = 4;
-  mean_latency_ +=
-      (std::min<Duration>(latency, kRequestTimeout) - mean_latency_) / kSmoothedSampleCount;
+  mean_latency_ += (std::min(latency, kMaxLatencySample) - mean_latency_) / kSmoothedSampleCount;
 }
 
 void SharedLookups::StartRound(const LookupId& id) {
@@ -144,20 +151,35 @@ void SharedLookups::StartRound(const LookupId& id) {
   if (AreFollowersBacklogged(id.first)) {
     context_.runtime.HitProbe("lookup.answered_from_known_route");
     lookup.reply.emplace();
-    ScheduleExpiry(id, kFirstRoundTimeout, 0);
+    ScheduleExpiry(id, GetRoundTimeout(), 0);
     return CompleteWaiters(lookup);
   }
   if (lookup.round_count == kMaxRounds) {
     context_.runtime.HitProbe("lookup.failed");
     return CompleteWaiters(lookups_.extract(id).mapped());
   }
-  // If this node is slow, the others probably are too, and a further round would only add load.
-  const Duration timeout = kFirstRoundTimeout + 4 * context_.runtime.GetLoad().queue_delay;
-  lookup.timer =
-      context_.runtime.Schedule(std::min(timeout * (1 << lookup.round_count++), kMaxRoundTimeout),
-                                [this, id] { StartRound(LookupId(id)); });
+  ++lookup.round_count;
+  lookup.round_start_time = context_.runtime.Now();
+  lookup.awaits_index = id.first == GroupId{};
+  AwaitRoundEnd(id);
   if (id.first == GroupId{}) return AskIndex(id, lookup);
   AskGroup(id, lookup);
+}
+
+Duration SharedLookups::GetRoundTimeout() const {
+  return context_.transport.ScaleDelay(kMinRoundTimeout, kRoundTripsPerRound);
+}
+
+// The timeout is computed anew when it ends, since the round trips may have become longer.
+void SharedLookups::AwaitRoundEnd(const LookupId& id) {
+  Lookup& lookup = lookups_.at(id);
+  const int factor = (lookup.awaits_index ? kRoundTimeoutsPerIndexQuery : 1)
+                     << (lookup.round_count - 1);
+  const Duration delay = lookup.round_start_time - context_.runtime.Now() +
+                         std::min(factor * GetRoundTimeout(), kMaxRoundTimeout);
+  lookup.timer = context_.runtime.Schedule(std::max(delay, Duration{}), [this, id, delay] {
+    delay > Duration{} ? AwaitRoundEnd(LookupId(id)) : StartRound(LookupId(id));
+  });
 }
 
 std::vector<const Peer*> SharedLookups::ListDelegates(GroupId group) const {
@@ -183,7 +205,7 @@ bool SharedLookups::AreFollowersBacklogged(GroupId group) const {
   return absl::c_all_of(route->members, [&](const Peer& member) {
     if (member.id == route->leader) return true;
     const auto query = pending_queries_.find({group, member.id});
-    return query != pending_queries_.end() && now >= query->second + kFirstRoundTimeout &&
+    return query != pending_queries_.end() && now >= query->second + GetRoundTimeout() &&
            !context_.transport.IsUnacknowledgedSince(member, now);
   });
 }
@@ -216,11 +238,12 @@ void SharedLookups::AskGroup(const LookupId& id, const Lookup& lookup) {
   }
 }
 
-void SharedLookups::AskNode(const LookupId& id, const Peer& node,
-                            const wire::LocateRequest& request) {
+void SharedLookups::AskNode(const LookupId& id, const Peer& node, wire::LocateRequest request) {
   const std::pair query(id.first, node.id);
   if (!pending_queries_.emplace(query, context_.runtime.Now()).second) return;
-  context_.transport.Call(node, MessageType::kLocate, request, {}, kMaxRoundTimeout,
+  const Duration timeout = context_.transport.ScaleDelay(kMinQueryTimeout, 2 * kRoundTripsPerRound);
+  request.mutable_header()->set_timeout_ms(timeout / milliseconds(1));
+  context_.transport.Call(node, MessageType::kLocate, request, {}, timeout,
                           [this, id, query](const Result<Incoming>& result) {
                             pending_queries_.erase(query);
                             wire::LocateReply reply;
@@ -237,9 +260,17 @@ void SharedLookups::AskIndex(const LookupId& id, const Lookup& lookup) {
   if (const auto reply = AnswerFromHints(locator_, target)) return HandleReply(id, *reply);
   request.set_accepts_hint(true);
   request.set_needs_whole_page(true);
-  forwarder_.ForwardToOwner(std::make_unique<LocalLocate>(
-      std::move(request), std::move(target),
-      [this, id](const wire::LocateReply& reply) { HandleReply(id, reply); }));
+  request.mutable_header()->set_timeout_ms(kMaxRoundTimeout / milliseconds(1));
+  auto handle_reply = [this, id, time = lookup.round_start_time](const wire::LocateReply& reply) {
+    HandleReply(id, reply);
+    const auto entry = lookups_.find(id);
+    if (entry == lookups_.end() || entry->second.reply || entry->second.round_start_time != time)
+      return;
+    entry->second.awaits_index = false;
+    AwaitRoundEnd(id);
+  };
+  forwarder_.ForwardToOwner(std::make_shared<LocalLocate>(
+      std::move(request), std::move(target), lookup.round_start_time, std::move(handle_reply)));
 }
 
 void SharedLookups::HandleReply(const LookupId& id, const wire::LocateReply& reply) {
@@ -259,10 +290,10 @@ void SharedLookups::HandleReply(const LookupId& id, const wire::LocateReply& rep
   const Duration group_lifetime =
       reply.is_leader_active() ? kActiveLeaderReplyLifetime : kElectionReplyLifetime;
   const bool is_for_page = id.first == GroupId{};
-  ScheduleExpiry(id,
-                 (is_for_page ? kPageReplyLifetime : group_lifetime) +
-                     2 * context_.runtime.GetLoad().queue_delay,
-                 !is_for_page && reply.is_leader_active() ? kMaxActiveLeaderExtensions : 0);
+  ScheduleExpiry(
+      id,
+      (is_for_page ? kPageReplyLifetime : group_lifetime) + 2 * context_.transport.GetRoundTrip(),
+      !is_for_page && reply.is_leader_active() ? kMaxActiveLeaderExtensions : 0);
   CompleteWaiters(lookup);
 }
 

@@ -43,6 +43,8 @@ class SharedLookups {
     std::vector<std::pair<Query, Completion>> waiters;
     TimePoint start_time;
     int round_count = 0;
+    TimePoint round_start_time;
+    bool awaits_index = false;  // The forwarder has not answered this round's query.
     int query_count = 0;
     // Without a header, if the followers are backlogged.
     std::optional<wire::LocateReply> reply;
@@ -54,10 +56,13 @@ class SharedLookups {
   bool TryAdmitPoll(GroupId group);
   void RecordLatency(Duration latency);
   void StartRound(const LookupId& id);
+  // Returns the timeout of a first round.
+  Duration GetRoundTimeout() const;
+  void AwaitRoundEnd(const LookupId& id);
   // Returns whether the queries to all followers of `group` have been delivered, but are overdue.
   bool AreFollowersBacklogged(GroupId group) const;
   void AskGroup(const LookupId& id, const Lookup& lookup);
-  void AskNode(const LookupId& id, const Peer& node, const wire::LocateRequest& request);
+  void AskNode(const LookupId& id, const Peer& node, wire::LocateRequest request);
   void AskIndex(const LookupId& id, const Lookup& lookup);
   void HandleReply(const LookupId& id, const wire::LocateReply& reply);
   // Reuses the reply for `lifetime`, and up to `extension_count` times again while queries arrive.

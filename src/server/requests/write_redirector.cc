@@ -144,12 +144,11 @@ void WriteRedirector::ForwardWrite(wire::WriteRequest request, WriteCaller calle
   request.clear_relay_leader();
   RoutingTarget target = GetRoutingTarget(request);
   BucketGroup* group = FindWriteOwner(context_.buckets, request);
-  auto forwarded =
-      std::make_unique<ForwardedWrite>(std::move(request), std::move(target), caller.token);
-  forwarded->start_time = caller.start_time;
+  auto forwarded = std::make_shared<ForwardedWrite>(std::move(request), std::move(target),
+                                                    caller.token, caller.start_time);
   forwarded->on_reply = std::move(on_reply);
-  if (group != nullptr) return forwarder_.ForwardToLeader(std::move(forwarded), *group);
-  forwarder_.ForwardToOwner(std::move(forwarded));
+  if (group != nullptr) return forwarder_.ForwardToLeader(forwarded, *group);
+  forwarder_.ForwardToOwner(forwarded);
 }
 
 }  // namespace rpstore

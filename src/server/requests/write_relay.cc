@@ -181,9 +181,11 @@ void WriteRelay::RecordBatchLatency(Duration latency) {
 }
 
 Duration WriteRelay::GetMaxLeaderSilence() const {
-  if (context_.runtime.Now() >= last_reply_time_ + kLatencyLifetime) return kMinLeaderSilence;
-  return std::clamp(kLatenciesPerLeaderSilence * mean_batch_latency_, kMinLeaderSilence,
-                    kMaxLeaderSilence);
+  const bool is_recent = context_.runtime.Now() < last_reply_time_ + kLatencyLifetime;
+  // A batch takes two round trips, with the commit.
+  const Duration latency =
+      context_.transport.ScaleDelay(is_recent ? mean_batch_latency_ : Duration{}, 2);
+  return std::clamp(kLatenciesPerLeaderSilence * latency, kMinLeaderSilence, kMaxLeaderSilence);
 }
 
 void WriteRelay::ScheduleLookup(const Destination& destination, Duration delay) {

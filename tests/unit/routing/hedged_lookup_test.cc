@@ -15,12 +15,14 @@ class HedgedLookupTest : public testing::Test {
  protected:
   HedgedLookupTest() {
     lookup_.AddWaiter([this] { ++end_count_; });
-    lookup_.Start(
-        world_.AddMachine().StartProcess(), 100ms,
-        [this](int /*index*/, Callback<bool> done) { attempts_.push_back(std::move(done)); });
+    lookup_.Start(runtime_, *transport_, 100ms, [this](int /*index*/, Callback<bool> done) {
+      attempts_.push_back(std::move(done));
+    });
   }
 
   SimulatedWorld world_{/*seed=*/1};
+  Runtime& runtime_ = world_.AddMachine().StartProcess();
+  std::unique_ptr<Transport> transport_ = Transport::Create(runtime_, {});
   std::deque<Callback<bool>> attempts_;
   int end_count_ = 0;
   HedgedLookup lookup_;
@@ -34,6 +36,12 @@ TEST_F(HedgedLookupTest, SilenceDoublesTheDelayAndEndsAfterThreeAttempts) {
   world_.RunFor(20ms);
   EXPECT_EQ(attempts_.size(), 3);
   EXPECT_EQ(end_count_, 1);
+}
+
+TEST_F(HedgedLookupTest, LongerRoundTripPostponesThePendingHedge) {
+  transport_->RecordRoundTrip(200ms);
+  world_.RunFor(1s);
+  EXPECT_EQ(attempts_.size(), 1);
 }
 
 TEST_F(HedgedLookupTest, SlowFirstAttemptSucceedsAfterTheOthersHaveFailed) {
