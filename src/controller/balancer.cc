@@ -3,7 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <cmath>
 #include <utility>
+
+#include "runtime/rate_meter.h"
 
 namespace rpstore {
 namespace {
@@ -39,6 +42,7 @@ void Balancer::RunRound() {
   std::erase_if(unanswered_ping_times_, [this](const auto& entry) {
     return context_.runtime.Now() - entry.second >= kPingRetryDelay;
   });
+  UpdateBytesPerWrite();
   const Membership& membership = context_.membership;
   placement::NodeSnapshot snapshot{context_.runtime.Now(),  context_.GetSelfId(),
                                    mover_.BuildLoadModel(), context_.GetTopology(),
@@ -57,6 +61,27 @@ void Balancer::ScheduleBusyRound() {
   busy_timer_ = context_.runtime.Schedule(kBusyRoundInterval, [this] { RunRound(); });
 }
 
+void Balancer::UpdateBytesPerWrite() {
+  const TimePoint now = context_.runtime.Now();
+  const std::chrono::duration<double> elapsed = now - ingest_sample_time_;
+  if (elapsed < kBusyRoundInterval / 2) return;
+  ingest_sample_time_ = now;
+  auto previous_bytes = std::exchange(ingested_bytes_, {});
+  double added_bytes = 0;
+  double writes_per_second = 0;
+  for (BucketGroup* group : context_.buckets.groups()) {
+    const GroupId id = group->replica().group();
+    const std::uint64_t bytes = ingested_bytes_[id] = group->GetCounters().ingested_bytes;
+    added_bytes += bytes - std::min(bytes, previous_bytes.try_emplace(id, bytes).first->second);
+    writes_per_second += group->GetWritesPerSecond();
+  }
+  ingested_bytes_per_second_ = std::lerp(added_bytes / elapsed.count(), ingested_bytes_per_second_,
+                                         std::exp(-elapsed / RateMeter::kTimeConstant));
+  if (writes_per_second < placement::kMinPartLoad) return;
+  bytes_per_write_ =
+      std::max(placement::kTypicalRecordBytes, ingested_bytes_per_second_ / writes_per_second);
+}
+
 placement::GroupSnapshot Balancer::MeasureGroup(BucketGroup& group) const {
   placement::GroupSnapshot snapshot{
       .load = mover_.MeasureGroup(group),
@@ -65,6 +90,7 @@ placement::GroupSnapshot Balancer::MeasureGroup(BucketGroup& group) const {
       .spread_tails = mover_.MeasureSpreadTails(group),
       .build_profile = [this, &group] { return mover_.BuildProfile(group); }};
   if (!snapshot.is_leader) return snapshot;
+  snapshot.load.bytes_per_write = bytes_per_write_;
   snapshot.has_relays = context_.has_relays(group.replica().group());
   const ReplicaStatus status = group.replica().GetStatus();
   const bool is_draining = context_.IsDraining(context_.GetSelfId());  // It cannot replace itself.

@@ -19,6 +19,7 @@ class Balancer {
 
  private:
   void ScheduleBusyRound();
+  void UpdateBytesPerWrite();
   placement::GroupSnapshot MeasureGroup(BucketGroup& group) const;
   void ExecuteActions(placement::Actions actions);
   // Calls the target first, since Raft messages may reach a node whose port is blocked.
@@ -29,6 +30,11 @@ class Balancer {
   placement::NodeHistory history_;
   // When each call of StartTransfer began that has not succeeded. These nodes are no successors.
   std::map<NodeId, TimePoint> unanswered_ping_times_;
+  // Of all of this node's groups. It keeps its value while they have few writes.
+  double bytes_per_write_ = placement::kTypicalRecordBytes;
+  std::map<GroupId, std::uint64_t> ingested_bytes_;  // At `ingest_sample_time_`.
+  TimePoint ingest_sample_time_;
+  double ingested_bytes_per_second_ = 0;  // Smoothed like a RateMeter.
   std::unique_ptr<Timer> busy_timer_;
 };
 

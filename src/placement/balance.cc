@@ -23,8 +23,14 @@ constexpr double kMaxGrowthOfFullNode = 0.9;
 constexpr double kTargetGrowthOfFullNode = 0.7;
 // A smaller overshoot does not justify more forwards and more groups per scan.
 constexpr double kMinUrgentStayBytes = 1 << 20;
-// Moved per round, unless a node has over twice the mean, so that scans keep most of the disk.
+constexpr double kMinImmediateStayBytes = 32 << 20;
+// While the cluster has reads, a round moves the larger of these, so that scans keep most of the
+// disk. A node with over twice the mean has no such limit.
 constexpr double kPacedRebalanceBytes = 32 << 20;
+constexpr double kPacedRebalanceFraction = 1.0 / 256;
+constexpr double kMinNodeReadsPerSecond = 0.1;
+// A fraction of the mean data per node.
+constexpr double kNegligibleGrowthFraction = 0.002;
 // Old data stays in place if writes to other nodes will close the gap within this time.
 constexpr double kCatchUpSeconds = 60;
 // A node with fewer writes per second may have no tail that is worth a rotation. Unless it is
@@ -33,6 +39,7 @@ constexpr double kMinRotatableGrowth = 1.5 * kMembershipsPerNode * kMinPartLoad;
 constexpr double kSteadyCatchUpSeconds = 15;
 // A full node that rotation has not slowed down within this time gets no such allowance.
 constexpr Duration kMaxRotationTime = std::chrono::seconds(15);
+constexpr Duration kMaxToleratedDelay = std::chrono::minutes(5);
 
 ShedGoal MakeLoadGoal(MoveReason reason, double load, const ClusterMeans& means) {
   return {
@@ -62,28 +69,47 @@ void AddLoadTransferGoal(const LoadModel& model, const GroupLoad& group,
       model.GetLoad(group.route.leader) > kUrgentOverloadFactor * means.GetOverloadThreshold();
 }
 
+Duration ComputeToleratedDelay(const LoadModel& model, const GroupLoad& group,
+                               double node_writes_per_second) {
+  const std::chrono::duration<double> delay(kNegligibleGrowthFraction *
+                                            model.means().node_data_bytes /
+                                            (group.bytes_per_write * (node_writes_per_second + 1)));
+  return std::chrono::duration_cast<Duration>(
+      std::min<std::chrono::duration<double>>(delay, kMaxToleratedDelay));
+}
+
+// In a file that grows slowly, a rotation has not even been tried after kMaxRotationTime, and the
+// excess needs hours to become harmful.
+bool HasRotationFailed(const LoadModel& model, const GroupLoad& group) {
+  return group.rotation_age >= kMaxRotationTime &&
+         ComputeToleratedDelay(model, group, model.means().node_writes_per_second) <
+             kMaxRotationTime;
+}
+
 // A full member should grow slower than the mean. Its other groups give writes away too, so each
 // takes on only its share.
 void AddRotationGoal(const LoadModel& model, const GroupLoad& group, double max_data_bytes,
                      std::vector<ShedGoal>& goals) {
   const double mean_growth = model.means().node_writes_per_second;
-  double fraction = 0;
+  double growth = 0;
   for (const Peer& member : group.route.members) {
-    const double growth = model.GetGrowthRate(member.id);
-    if (model.GetDataBytes(member.id) > max_data_bytes &&
-        growth > kMaxGrowthOfFullNode * mean_growth) {
-      fraction = std::max(fraction, 1 - kTargetGrowthOfFullNode * mean_growth / growth);
-    }
+    if (model.GetDataBytes(member.id) > max_data_bytes)
+      growth = std::max(growth, model.GetGrowthRate(member.id));
   }
-  const double load = fraction * group.rates.writes_per_second;
+  if (growth <= kMaxGrowthOfFullNode * mean_growth) return;
+  const double load =
+      (1 - kTargetGrowthOfFullNode * mean_growth / growth) * group.rates.writes_per_second;
   if (load < kMinPartLoad) return;
   goals.push_back(MakeLoadGoal(MoveReason::kRotate, load, model.means()));
+  goals.back().tolerated_delay = ComputeToleratedDelay(model, group, growth);
   // In a small file, one regular stay of a busy tail overshoots the threshold by more than its
   // margin. Rebalancing would then copy those records, at many times the cost of a rotation.
-  const double bytes_per_stay = kTypicalRecordBytes * group.rates.writes_per_second *
-                                std::chrono::duration<double>(kMoveHoldTime).count();
-  goals.back().urgent = bytes_per_stay > std::max(max_data_bytes - model.means().node_data_bytes,
-                                                  kMinUrgentStayBytes);
+  const auto overshoots = [&](std::chrono::duration<double> stay, double min_bytes) {
+    return group.bytes_per_write * group.rates.writes_per_second * stay.count() >
+           std::max(max_data_bytes - model.means().node_data_bytes, min_bytes);
+  };
+  goals.back().urgent = overshoots(kMoveHoldTime, kMinUrgentStayBytes);
+  goals.back().is_immediate = overshoots(kUrgentHoldTime, kMinImmediateStayBytes);
 }
 
 // Returns the most data above the mean that a member has, less what writes to others may even out.
@@ -95,7 +121,7 @@ double FindLastingExcessBytes(const LoadModel& model, const GroupLoad& group) {
     const bool is_steady =
         growth > kMaxGrowthOfFullNode * mean_growth && growth < kMinRotatableGrowth;
     double seconds = is_steady ? kSteadyCatchUpSeconds : kCatchUpSeconds;
-    if (group.rotation_age >= kMaxRotationTime) seconds = 0;
+    if (HasRotationFailed(model, group)) seconds = 0;
     max_bytes = std::max(
         max_bytes, model.GetDataBytes(member.id) - seconds * kTypicalRecordBytes * mean_growth);
   }
@@ -107,8 +133,7 @@ void AddRebalanceGoal(const LoadModel& model, const GroupLoad& group, double sla
   const ClusterMeans& means = model.means();
   const std::vector<Peer>& members = group.route.members;
   const double disk_weight = model.FindMaximum(&LoadModel::GetDiskWeight, members);
-  const bool has_rotation_failed = group.rotation_age >= kMaxRotationTime;
-  const double threshold = has_rotation_failed ? kRotateThreshold : kRebalanceThreshold;
+  const double threshold = HasRotationFailed(model, group) ? kRotateThreshold : kRebalanceThreshold;
   const double excess_bytes = FindLastingExcessBytes(model, group);
   const double share_bytes = means.node_data_bytes / kMembershipsPerNode / disk_weight;
   if (excess_bytes <= (threshold - 1) * means.node_data_bytes + slack_bytes ||
@@ -119,9 +144,14 @@ void AddRebalanceGoal(const LoadModel& model, const GroupLoad& group, double sla
   // Popularity changes, so bringing a node all the way to the mean would often be wasted.
   const double shed_bytes = excess_bytes - (threshold - 1) / 2 * means.node_data_bytes;
   double size_bytes = std::min(group.size_bytes - share_bytes, shed_bytes / 3 / disk_weight);
-  if (!continuous) size_bytes = std::min(size_bytes, kPacedRebalanceBytes);
+  const double paced_bytes =
+      std::max(kPacedRebalanceBytes, kPacedRebalanceFraction * means.node_data_bytes);
+  const bool urgent =
+      size_bytes > paced_bytes && means.node_reads_per_second < kMinNodeReadsPerSecond;
+  if (!continuous && !urgent) size_bytes = std::min(size_bytes, paced_bytes);
   goals.push_back({.reason = MoveReason::kRebalance,
                    .size_bytes = static_cast<std::uint64_t>(size_bytes),
+                   .urgent = urgent,
                    .continuous = continuous});
 }
 

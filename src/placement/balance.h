@@ -13,6 +13,7 @@ namespace rpstore::placement {
 inline constexpr std::uint64_t kMaxMoveBytes = std::uint64_t{64} << 20;
 // A range stays this long after a move, so that images and index pages catch up with it.
 inline constexpr Duration kMoveHoldTime = std::chrono::seconds(10);
+inline constexpr Duration kUrgentHoldTime = std::chrono::seconds(2);  // See ShedGoal::urgent.
 // While thousands of writers look for a hot tail's new group, and its nodes allocate the memory for
 // that rate, its requests stall. So its history moves instead, for this long.
 inline constexpr Duration kHotTailHoldTime = std::chrono::minutes(5);
@@ -40,6 +41,7 @@ struct GroupLoad {
   RequestRates rates;
   std::uint64_t size_bytes = 0;
   Duration rotation_age{};  // For how long the group has had a goal of kRotate.
+  double bytes_per_write = kTypicalRecordBytes;  // Of recent writes, and at least the default.
 };
 
 // The bounds of `range` need not be bucket bounds.
@@ -48,7 +50,8 @@ struct RangeMove {
   RequestRates rates;
   std::uint64_t size_bytes = 0;
   bool starts_with_tail_cut = false;
-  SlotMask slots;  // Of these, the ones that the source holds move.
+  SlotMask slots;          // Of these, the ones that the source holds move.
+  bool has_sweep = false;  // See HotSpot::Kind.
 };
 
 // What a group should give away: up to `load` in parts of about `part_load`, or else `size_bytes`.
@@ -62,6 +65,12 @@ struct ShedGoal {
   // The next round need not wait for rates to settle or leave the disks idle.
   bool continuous = false;
   std::string tail_end;  // For kSlotMerge: the high bound of the tail.
+  // For kRotate: the time in which the full member grows by a negligible fraction of its data.
+  Duration tolerated_delay{};
+  // For kRotate: a bulk load overshoots the threshold even within kUrgentHoldTime.
+  bool is_immediate = false;
+
+  Duration GetHoldTime() const { return urgent ? kUrgentHoldTime : kMoveHoldTime; }
 };
 
 // A node with more data should grow slower than the mean.

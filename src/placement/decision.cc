@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 // A goal that is not urgent must last this long, so that noise and bursts move nothing.
 constexpr Duration kSettlingTime = 3s;
+// The members' samples show a move of data after about this time.
+constexpr Duration kDataSampleDelay = 750ms;
 // Just after an election, rates show the outage and its backlog.
 constexpr Duration kElectionSettlingTime = 2s;
 // A route that is popular again within this time finds its tail still spread.
@@ -83,9 +85,12 @@ class GroupPlanner {
       return;
     }
     history_.attempted_load = node_load;
+    const std::size_t max_exponent =
+        std::ranges::any_of(goals, &ShedGoal::is_immediate) ? 0 : kMaxBackoffExponent;
     history_.next_attempt_time =
-        now_ + kMinBackoff * (1 << std::min(history_.failed_attempt_count, kMaxBackoffExponent));
-    const GroupProfile profile = group_.build_profile();
+        now_ + kMinBackoff * (1 << std::min(history_.failed_attempt_count, max_exponent));
+    GroupProfile profile = group_.build_profile();
+    profile.bytes_per_write = load_.bytes_per_write;
     if (!ShouldDivide(GetDivisibleWriteRate(profile.spots)) || !Divide(profile)) {
       PursueFirstFeasibleGoal(profile);
     }
@@ -141,12 +146,16 @@ class GroupPlanner {
   bool IsDue(const ShedGoal& goal) const {
     if ((IsMoving() && goal.reason != MoveReason::kSpread) ||
         history_.leadership_start_time > now_ - kElectionSettlingTime ||
-        history_.division_time > now_ - kSettlingTime) {
+        (history_.division_time > now_ - kSettlingTime && !goal.is_immediate)) {
       return false;
     }
     if (goal.reason == MoveReason::kSlotMerge) return GetAge(goal) >= kCoolingTime;
-    return goal.urgent || (GetAge(goal) >= kSettlingTime &&
-                           (goal.continuous || now_ - history_.last_move_time >= kSettlingTime));
+    const Duration pause = now_ - history_.last_move_time;
+    if (goal.urgent) return goal.reason != MoveReason::kRebalance || pause >= kDataSampleDelay;
+    // All groups get their goals at once when a load starts, so their delays differ.
+    const auto percent = static_cast<int>(50 + ToInteger(load_.route.group) % 100);
+    const Duration delay = std::max(kSettlingTime, goal.tolerated_delay * percent / 100);
+    return GetAge(goal) >= delay && (goal.continuous || pause >= delay);
   }
 
   bool IsMoving() const { return !group_.moving_ranges.empty(); }

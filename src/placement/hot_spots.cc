@@ -50,6 +50,8 @@ HotSpot MakeSpot(HotSpot::Kind kind, KeyRange range, const KeyList& keys) {
 HotSpot MakeSweep(const KeyList& keys) {
   HotSpot spot =
       MakeSpot(HotSpot::Kind::kSweep, {std::string(SelectQuantile(keys, 0)), GetEndKey()}, keys);
+  // The sample may span many seconds, and a move would have to copy all that lies above the cut.
+  spot.cut_key = SelectQuantile({keys.end() - kMinLocatingSamples, keys.end()}, 1);
   spot.is_spreadable = !DecodeKey(spot.cut_key);
   return spot;
 }

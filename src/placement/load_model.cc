@@ -63,13 +63,15 @@ ClusterMeans ComputeClusterMeans(const NodeMap& nodes, const Topology& topology)
     ++sample_count;
     means.node_load += ComputeNodeLoad(node.load);
     means.node_writes_per_second += node.load.writes_per_second;
+    means.node_reads_per_second += node.load.reads_per_second;
     means.utilization += node.load.busy_percent / 100.0;
     means.node_data_bytes += node.load.data_bytes;
     means.free_disk_fraction += GetFreeDiskFraction(node.load);
   }
   if (sample_count == 0 || means.group_count == 0) return {};
-  for (double* sum : {&means.node_load, &means.node_writes_per_second, &means.node_data_bytes,
-                      &means.free_disk_fraction, &means.utilization}) {
+  for (double* sum :
+       {&means.node_load, &means.node_writes_per_second, &means.node_data_bytes,
+        &means.free_disk_fraction, &means.utilization, &means.node_reads_per_second}) {
     *sum /= sample_count;
   }
   return means;

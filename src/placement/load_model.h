@@ -67,6 +67,7 @@ struct ClusterMeans {
   double node_data_bytes = 0;
   double free_disk_fraction = 0;
   double utilization = 0;
+  double node_reads_per_second = 0;
   std::size_t node_count = 0;
   std::size_t group_count = 0;
 

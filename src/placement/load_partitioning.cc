@@ -9,7 +9,8 @@
 namespace rpstore::placement {
 namespace {
 
-constexpr Duration kUrgentHoldTime = std::chrono::seconds(2);
+// A sweep has few clients, so a move costs few forwards.
+constexpr Duration kSweepHoldTime = std::chrono::milliseconds(500);
 // What a handoff costs besides its data, in bytes of data.
 constexpr double kHandoffCostBytes = 128 << 10;
 // Reads justify copying a range only beyond this rate, which the scans of a live tail do not cause
@@ -29,9 +30,9 @@ constexpr std::size_t kMaxMovesPerSlice = 2;
 struct ByteAllowance {
   double fixed_bytes;
   double seconds;
-  double GetBytes(const RequestRates& rates) const {
+  double GetBytes(const RequestRates& rates, double bytes_per_write = kTypicalRecordBytes) const {
     return fixed_bytes +
-           seconds * (kTypicalRecordBytes * rates.writes_per_second + rates.sent_bytes_per_second) +
+           seconds * (bytes_per_write * rates.writes_per_second + rates.sent_bytes_per_second) +
            kCopiedBytesPerRead * std::max(0.0, rates.reads_per_second - kMinReadsPerSecondToCopy);
   }
 };
@@ -44,6 +45,8 @@ constexpr ByteAllowance kDivisionHistoryAllowance{256 << 10, 30};
 // An urgent rotation may follow a stay of kUrgentHoldTime. With small records, all of that stay
 // would fit into kHistoryAllowance.
 constexpr ByteAllowance kUrgentRotationHistoryAllowance{32 << 10, 0.25};
+// Covers the records that a sweep has written above its newest sampled key.
+constexpr ByteAllowance kSweepAllowance{64 << 10, 0.1};
 // The largest move. Each second for which a goal has lasted adds kAllowanceGrowth seconds.
 constexpr ByteAllowance kMoveAllowance{kHandoffCostBytes, 10};
 constexpr double kAllowanceGrowth = 2;
@@ -90,7 +93,7 @@ class LoadPartitioner {
     }
     std::erase_if(parts_, [&](const RangeMove& part) {
       return profile_.load_split == LoadSplit::kTail &&
-             part.size_bytes > move_allowance.GetBytes(part.rates);
+             part.size_bytes > move_allowance.GetBytes(part.rates, profile_.bytes_per_write);
     });
     std::stable_sort(parts_.begin(), parts_.end(), [](const auto& left, const auto& right) {
       return GetLoadPerByte(left) > GetLoadPerByte(right);
@@ -141,8 +144,12 @@ class LoadPartitioner {
       allowed_bytes =
           std::min(allowed_bytes, kHistoryAllowance.GetBytes({spot.rates.writes_per_second}));
     }
-    if (spot.kind == HotSpot::Kind::kSweep)
-      range.high = FindHighBound({spot.cut_key, range.high}, allowed_bytes);
+    const bool is_sweep = spot.kind == HotSpot::Kind::kSweep;
+    if (is_sweep) {
+      range.high = FindHighBound(
+          {spot.cut_key, range.high},
+          kSweepAllowance.GetBytes({spot.rates.writes_per_second}, profile_.bytes_per_write));
+    }
     const bool is_diffuse = spot.kind == HotSpot::Kind::kDiffuse;
     // The load of a diffuse spot lies in the gap below it, unless that is a hot route's history.
     const double neighborhood_bytes = is_diffuse ? 4 * mean_bytes_per_load_ * load : 0;
@@ -161,6 +168,7 @@ class LoadPartitioner {
       const bool is_tail_cut = spot.sample_count > 0 && range.low == spot.cut_key;
       parts_.push_back({std::move(range), spot.rates, size_bytes, is_tail_cut});
     }
+    parts_.back().has_sweep |= is_sweep;
   }
 
   const GroupProfile& profile_;
@@ -248,7 +256,10 @@ std::vector<RangeMove> ListLoadParts(const GroupProfile& profile, const ClusterM
     move_allowance.seconds += kAllowanceGrowth * std::chrono::duration<double>(goal_age).count();
   }
   const bool is_urgent_transfer = goal.urgent && goal.reason == MoveReason::kLoadTransfer;
-  const Duration hold_time = goal.urgent ? kUrgentHoldTime : kMoveHoldTime;
+  const bool follows_sweep =
+      goal.is_immediate && std::ranges::find(profile.spots, HotSpot::Kind::kSweep,
+                                             &HotSpot::kind) != profile.spots.end();
+  const Duration hold_time = follows_sweep ? kSweepHoldTime : goal.GetHoldTime();
   std::vector<RangeMove> parts =
       LoadPartitioner(profile, goal.part_load, SelectHistoryAllowance(goal))
           .PartitionSpans(ListMovableSpans(profile.buckets, hold_time), move_allowance);
@@ -263,10 +274,27 @@ std::vector<RangeMove> ListLoadParts(const GroupProfile& profile, const ClusterM
                              busiest_rate > kMinHotTailLoadFraction * means.node_load &&
                              (has_just_arrived || (busiest_rate > kMinHotTailWritesPerSecond &&
                                                    goal_age < kHotTailHoldTime));
+  // A bulk load congests the fastest nodes however its sweeps are placed, so only a node with twice
+  // the mean load gives away one that has just arrived.
+  const bool holds_sweeps = goal.reason == MoveReason::kLoadTransfer && goal.load < means.node_load;
+  const auto is_held_sweep = [&](const RangeMove& part) {
+    return holds_sweeps && part.has_sweep &&
+           FindBucketStats(profile.buckets, part.range.low)->time_since_arrival < kMoveHoldTime;
+  };
+  // The workers of a restore take their next parts from above the highest one, so its load grows.
+  const auto is_open_ended = [follows_sweep](const RangeMove& part) {
+    return follows_sweep && part.range.high == GetEndKey();
+  };
   std::erase_if(parts, [&](const RangeMove& part) {
-    return part.rates.GetLeaderLoad() < min_load ||
+    return (part.rates.GetLeaderLoad() < min_load && !is_open_ended(part)) || is_held_sweep(part) ||
            (holds_busiest && part.range.Contains(busiest.cut_key));
   });
+  if (follows_sweep && !parts.empty()) {
+    const auto highest =
+        std::ranges::max_element(parts, {}, [](const RangeMove& part) { return part.range.low; });
+    highest->has_sweep = true;
+    std::rotate(parts.begin(), highest, highest + 1);
+  }
   return parts;
 }
 

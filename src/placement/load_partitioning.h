@@ -17,6 +17,7 @@ struct GroupProfile {
   std::vector<HotSpot> spots;
   LoadSplit load_split = LoadSplit::kTail;
   std::function<std::uint64_t(const KeyRange&)> estimate_bytes;
+  double bytes_per_write = kTypicalRecordBytes;  // See GroupLoad.
 };
 
 // Returns the maximal ranges of adjacent buckets that arrived at least `hold_time` ago and are in

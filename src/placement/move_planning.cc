@@ -8,7 +8,7 @@
 namespace rpstore::placement {
 namespace {
 
-constexpr std::size_t kMaxEvacuationsPerRound = 8;
+constexpr std::size_t kMaxUnpacedMovesPerRound = 8;
 constexpr std::size_t kMaxDataMovesPerRound = 4;
 constexpr std::size_t kMaxBucketsPerMove = 2048;
 constexpr std::size_t kMaxMergesPerRound = 256;
@@ -18,16 +18,18 @@ constexpr std::uint64_t kNearlyEmptyDivisor = 16;
 // In a young file every bucket is nearly empty, and merging them would undo the spreading.
 constexpr std::uint64_t kNegligibleShareDivisor = 64;
 
-// Divides the buckets that may move into ranges of about `part_bytes` at most.
+// Divides the buckets that may move into ranges that one handoff can take.
 std::vector<RangeMove> PartitionBySize(const std::vector<BucketStats>& buckets,
-                                       std::uint64_t part_bytes, bool only_cold) {
+                                       const ShedGoal& goal) {
+  const std::uint64_t part_bytes = std::min(goal.size_bytes / kMaxDataMovesPerRound, kMaxMoveBytes);
+  const bool only_cold = goal.reason != MoveReason::kEvacuate;
   std::vector<RangeMove> parts;
   std::size_t bucket_count = 0;  // Of the last part.
   for (const BucketStats& bucket : buckets) {
     // A bucket that has just split off a tail still receives late uploads and the scans of that
     // tail.
     const bool is_cold =
-        std::min(bucket.time_since_arrival, bucket.time_since_split) >= kMoveHoldTime &&
+        std::min(bucket.time_since_arrival, bucket.time_since_split) >= goal.GetHoldTime() &&
         bucket.size_bytes > 0 && bucket.writes_per_second < kColdWritesPerSecond;
     if (bucket.in_handoff || (only_cold && !is_cold)) continue;
     const KeyRange& range = bucket.descriptor.range;
@@ -51,15 +53,16 @@ std::vector<RangeMove> PartitionBySize(const std::vector<BucketStats>& buckets,
 std::vector<RangeMove> PlanDataMoves(const std::vector<BucketStats>& buckets,
                                      const ShedGoal& goal) {
   const bool evacuates = goal.reason == MoveReason::kEvacuate;
-  std::vector<RangeMove> parts = PartitionBySize(
-      buckets, std::min(goal.size_bytes / kMaxDataMovesPerRound, kMaxMoveBytes), !evacuates);
+  std::vector<RangeMove> parts = PartitionBySize(buckets, goal);
   std::stable_sort(parts.begin(), parts.end(), [](const RangeMove& left, const RangeMove& right) {
     return left.size_bytes > right.size_bytes;
   });
   std::vector<RangeMove> moves;
   std::uint64_t total_bytes = 0;
   for (RangeMove& part : parts) {
-    if (moves.size() == (evacuates ? kMaxEvacuationsPerRound : kMaxDataMovesPerRound)) break;
+    if (moves.size() ==
+        (evacuates || goal.urgent ? kMaxUnpacedMovesPerRound : kMaxDataMovesPerRound))
+      break;
     if (!evacuates && total_bytes + part.size_bytes / 2 > goal.size_bytes) continue;
     total_bytes += part.size_bytes;
     moves.push_back(std::move(part));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <optional>
 #include <utility>
 
@@ -114,6 +115,11 @@ std::optional<RangeOffer> MakeOffer(const LoadModel& model, const GroupLoad& sou
       model.FindMaximum(&LoadModel::GetDataBytes, members, target.members);
   offer.source_node_utilization =
       model.FindMaximum(&LoadModel::GetUtilization, members, target.members);
+  // A bulk load saturates any node that it reaches, and the alternative is to copy its data later.
+  if (goal.reason == MoveReason::kRotate && goal.urgent && move.has_sweep) {
+    offer.max_node_load += move.rates.GetLeaderLoad() / 2;
+    offer.source_node_utilization = std::numeric_limits<double>::infinity();
+  }
   if (!ShouldAcceptOffer(model, offer, {target})) return std::nullopt;
   return offer;
 }

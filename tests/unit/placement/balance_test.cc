@@ -163,6 +163,31 @@ TEST_F(BalanceTest, FullMemberCausesRotationBeforeOldDataMoves) {
   EXPECT_THAT(DecideGoals(), ElementsAre(Field(&ShedGoal::reason, MoveReason::kRebalance)));
 }
 
+TEST_F(BalanceTest, SmallExcessOfASlowlyGrowingFileIsNotCopiedAndRotatesLate) {
+  for (auto& [id, node] : cluster_.nodes) {
+    node.load = {.writes_per_second = 1500, .data_bytes = 40 * kGiB};
+  }
+  cluster_.GetNode(1).load.data_bytes = 45 * kGiB;
+  source_ = {source_.route, {250}, 10 * kGiB, /*rotation_age=*/std::chrono::minutes(1)};
+  EXPECT_THAT(DecideGoals(),
+              ElementsAre(testing::AllOf(
+                  Field(&ShedGoal::reason, MoveReason::kRotate),
+                  Field(&ShedGoal::tolerated_delay, testing::Gt(std::chrono::minutes(4))))));
+  source_.bytes_per_write = 16 << 10;
+  EXPECT_THAT(DecideGoals(), testing::Contains(Field(&ShedGoal::reason, MoveReason::kRebalance)));
+}
+
+TEST_F(BalanceTest, RebalancingIsPacedOnlyForReadsAndInProportionToTheData) {
+  for (auto& [id, node] : cluster_.nodes) node.load = {.data_bytes = 40 * kGiB};
+  cluster_.GetNode(1).load.data_bytes = 52 * kGiB;
+  source_ = {source_.route, {}, 15 * kGiB};
+  EXPECT_TRUE(DecideGoals().at(0).urgent);
+  EXPECT_GT(DecideGoals().at(0).size_bytes, kGiB);
+  cluster_.GetNode(7).load.reads_per_second = 10;
+  EXPECT_FALSE(DecideGoals().at(0).urgent);
+  EXPECT_EQ(DecideGoals().at(0).size_bytes, 41 * kGiB / 256);
+}
+
 TEST_F(BalanceTest, OldDataLeavesAGrowingFullNodeWhoseTailsAreTooSmallToRotate) {
   for (auto& [id, node] : cluster_.nodes) {
     node.load = {.writes_per_second = 90, .data_bytes = 4 << 20};

@@ -142,6 +142,12 @@ TEST_F(LoadPlanningTest, SweepMovesWithTheEmptySpaceAboveItButNotTheNextSweepsDa
   EXPECT_LT(lower.size_bytes, 100 * kRecordBytes);
 }
 
+TEST_F(LoadPlanningTest, SweepMovesWithItsInsertionPointHoweverLongTheSampleIs) {
+  for (int index = 1000; index < 2000; ++index) AddKey(MakeKey(fmt::format("R{}", index), 0));
+  for (SampledKey& sample : sampled_keys_) sample.writes_per_second = 0.125;
+  EXPECT_TRUE(ListParts({.part_load = 100}).at(0).range.Contains(MakeKey("R2000", 0)));
+}
+
 TEST_F(LoadPlanningTest, BulkLoadOfOneRouteIsDivisible) {
   for (int hour = 200; hour > 0; --hour) AddKey(MakeKey("R1", hour * 3'600'000));
   EXPECT_EQ(PlanDivision(BuildProfile(), 4).size(), 3);
