@@ -40,13 +40,20 @@ At first it stayed silent if A had restarted, had been replaced or needed a snap
 
 A restarted replica can retain a copy without a loss: it must have learned of a commit from a later term without that term, and then hear from a deposed leader. That costs a warning.
 
-It stays silent if A knows of no lost commit, as when it restarts right after a single write. It also does if B led and reuses its term, and then the logs differ at equal positions. We rejected two partial checks for that.
-A leader that sees an acknowledgment beyond its own log notices only until it has written as much again. A follower that compares repeated entries gets none, because the leader accepts its acknowledgment.
-A checksum chained over all entries would be complete, but changes the format of every entry.
+It stays silent if A knows of no lost commit, as when it restarts right after a single write.
+
+**Second fix:** If B led and reused its term, the logs differed at equal positions for good, even with all three members up. Two partial checks had been rejected: an acknowledgment beyond the leader's log shows only until it has written as much again,
+and a follower gets no repeated entry to compare once the leader has accepted its acknowledgment. A chained checksum was thought to change every entry's format. It does not, since each replica can compute it.
+
+- The chain starts anew with each term, and only a log's base stores it. A base of 0.7.0 has none, which disables the comparison until the next term, so no version gate is needed.
+- Appends, exchanges and replies carry it. A leader that is contradicted in its own term has been rolled back. It resigns, is unverified and retains its copy, so two followers keep their writes.
+- A follower that differs from a leader of a later term retains its copy, and fetches a snapshot.
+
+That costs one XXH3 pass over each entry on each replica, 8 bytes of memory per entry and 10 per message. The loss is prevented only if B reaches a member that has the entries before it commits others.
 
 **Peers:** CockroachDB's maintainers say that restoring one node from a backup is not safe, because its Raft state goes back
 ([docs issue 269](https://github.com/cockroachdb/docs/issues/269)). An etcd member with an old data directory sometimes starts, and sometimes panics with `tocommit is out of range`
 ([issue 13509](https://github.com/etcd-io/etcd/issues/13509)).
 
 **Tests:** `test_witness_is_deleted_only_if_the_runtime_directory_changes`, `WitnessTest.StartWithAnotherRuntimeDirectoryDeletesThePreviousWitness`, `WitnessCopyTest`, `OutdatedReleaseWitnessTest`,
-`SupersededReplicaTest`, `MemorySnapshotTest`, `test_write_that_a_memory_snapshot_loses_is_reported_and_salvaged` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.
+`SupersededReplicaTest`, `ForkTest`, `TermChecksumTest`, `spec/term_checksums.pml`, `MemorySnapshotTest`, `test_write_that_a_memory_snapshot_loses_is_reported_and_salvaged` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.

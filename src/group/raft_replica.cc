@@ -519,7 +519,7 @@ void RaftReplica::ExecuteEffects() {
   if (effects.diverged && !repair_.HasDiverged()) {
     repair_.Handle(RepairEvent::kDiverged);  // Also if the state is already closed.
     ReportCorruption(
-        {StatusCode::kCorruption, "the leader lacks entries that this replica has committed"});
+        {StatusCode::kCorruption, "the group's log has diverged from that of this replica"});
   }
 }
 

@@ -290,7 +290,8 @@ std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const StoredReplica& s
       !replica_->IsContinuedBy(snapshot.raft_state.base.term_history, {term, position.index})) {
     return CopyReason::kSuperseded;
   }
-  if (replica_->IsContradictedBy(snapshot.raft_state.base.term_history, position.index)) {
+  if (replica_->IsContradictedBy(snapshot.raft_state.base.term_history, position.index) ||
+      replica_->raft().log().FindFork(position, snapshot.raft_state.base.checksum)) {
     return CopyReason::kDiverged;
   }
   // The replica's own files may be the last readable copy of some records, even if they have

@@ -175,6 +175,7 @@ void EncodeMessage(const Message& message, wire::RaftMessage& encoded,
   EncodeVerification(message.verification, encoded);
   encoded.set_position_term(ToInteger(message.position.term));
   encoded.set_position_index(ToInteger(message.position.index));
+  encoded.set_checksum(message.checksum);
   encoded.set_commit_term(ToInteger(message.commit.term));
   encoded.set_commit_index(ToInteger(message.commit.index));
   EncodeEntries(message.entries, encoded, attachment);
@@ -205,6 +206,7 @@ Result<Message> DecodeMessage(const wire::RaftMessage& encoded, std::string_view
       .verified = encoded.verified(),
       .verification = DecodeVerification(encoded),
       .position = position,
+      .checksum = encoded.checksum(),
       .commit = {Term{encoded.commit_term()}, LogIndex{encoded.commit_index()}},
       .entries = std::move(*entries),
       .idle = encoded.idle(),
@@ -270,6 +272,7 @@ wire::RaftLogBase EncodeLogBase(const LogBase& base) {
     EncodeVerification(verification, record);
   }
   *encoded.mutable_term_history() = EncodeTermHistory(base.term_history);
+  encoded.set_checksum(base.checksum);
   return encoded;
 }
 
@@ -287,6 +290,7 @@ Result<LogBase> DecodeLogBase(const wire::RaftLogBase& encoded) {
     return MakeMalformedError("log base");
   }
   base.term_history = std::move(*history);
+  base.checksum = encoded.checksum();
   return base;
 }
 

@@ -54,6 +54,10 @@ struct Entry {
   bool IsForcedRecovery() const { return type == EntryType::kNoOp && !payload.empty(); }
 };
 
+// Covers the entries of one term up to a position, or is 0 if unknown. Two logs differ at an equal
+// position only if a leader has forgotten entries of its term, as after a memory snapshot.
+using TermChecksum = std::uint64_t;
+
 struct HardState {
   Term term{};
   ReplicaId vote;
@@ -78,6 +82,7 @@ struct LogBase {
   LogIndex configuration_index{};
   VerificationRecords verification_records;  // Of the members of `configuration`.
   TermHistory term_history;                  // Up to `position`. Version 0.6.0 has none.
+  TermChecksum checksum = 0;                 // At `position`. Version 0.7.0 has none.
 };
 
 // One WAL record. `entries` replace every stored entry at or after the index of their first.

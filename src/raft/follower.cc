@@ -27,6 +27,13 @@ void Raft::HandleAppend(Message request) {
     effects_.diverged |= !request.fenced.empty() || conflict->index <= request.commit.index;
     return;
   }
+  if (const auto fork = log_.FindFork(request.position, request.checksum, request.entries)) {
+    // The leader of the fork's term has been rolled back. If that is the sender, the rejection
+    // proves it, and the other members may still keep this log.
+    if (fork->term == request.term) return RejectAppend(request, *fork);
+    effects_.diverged = true;
+    return;
+  }
   CancelNomination();
   BecomeFollower(request.term, request.from.node);
   leader_idle_ = request.idle;
@@ -35,7 +42,7 @@ void Raft::HandleAppend(Message request) {
   election_deadline_tick_ += extension_ticks;
   leaderless_term_count_ = 0;
   if (request.position.index > commit_index_ && !log_.Contains(request.position)) {
-    return RejectAppend(request);
+    return RejectAppend(request, request.position);
   }
 
   append_reply_due_ |= request.entries.empty();
@@ -50,11 +57,12 @@ void Raft::HandleAppend(Message request) {
   if (committed > commit_index_) AdvanceCommit(log_.GetPosition(committed));
 }
 
-void Raft::RejectAppend(const Message& request) {
+void Raft::RejectAppend(const Message& request, LogPosition last_possible_match) {
   Message reply = MakeMessage(MessageKind::kAppendReply, request.from.node);
   reply.rejected = true;
   reply.rejected_index = request.position.index;
-  reply.position = log_.FindLastPossibleMatch(request.position);
+  reply.position = log_.FindLastPossibleMatch(last_possible_match);
+  reply.checksum = log_.GetChecksum(reply.position.index);
   effects_.messages.push_back(std::move(reply));
 }
 
@@ -67,6 +75,7 @@ void Raft::FlushAppendReply() {
   acknowledged_index_ = std::max(durable_index, log_.compaction_point().index);
   Message reply = MakeMessage(MessageKind::kAppendReply, leader_);
   reply.position = log_.GetPosition(acknowledged_index_);
+  reply.checksum = log_.GetChecksum(acknowledged_index_);
   reply.idle = leader_idle_;
   reply.is_port_blocked = leader_ == blocked_node_;
   reply.needs_verification = !verified_ && verification_index_ == LogIndex{};

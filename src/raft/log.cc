@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/error.h"
 #include "raft/codec.h"
 
@@ -14,10 +15,23 @@ auto FindValueAt(History& history, LogIndex index) {
   return std::prev(history.upper_bound(index));
 }
 
+// Returns the checksum at `entry`, given that at the position before it. Each term starts anew, so
+// a log whose base has no checksum regains one.
+TermChecksum ExtendChecksum(TermChecksum checksum, LogPosition previous, const Entry& entry) {
+  constexpr std::uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  const bool starts_term = entry.position.term != previous.term;
+  if (checksum == 0 && !starts_term) return 0;
+  const std::uint64_t sum = (starts_term ? 0 : checksum * kMultiplier) +
+                            ComputeChecksum(entry.payload.view()) + ToInteger(entry.type);
+  return std::max<std::uint64_t>(sum, 1);
+}
+
 }  // namespace
 
 Log::Log(const LogBase& base, std::vector<Entry> entries)
-    : compaction_point_(base.position), term_history_(base.term_history) {
+    : compaction_point_(base.position),
+      checksums_{base.checksum},
+      term_history_(base.term_history) {
   term_history_.Append(base.position);
   configurations_[base.configuration_index] = base.configuration;
   verification_records_[base.position.index] = base.verification_records;
@@ -33,6 +47,11 @@ LogPosition Log::GetPosition(LogIndex index) const {
   return index == compaction_point_.index ? compaction_point_ : GetEntry(index).position;
 }
 
+TermChecksum Log::GetChecksum(LogIndex index) const {
+  RP_CHECK(index >= compaction_point_.index && index <= GetLastIndex());
+  return checksums_[index - compaction_point_.index];
+}
+
 const Configuration& Log::GetConfigurationAt(LogIndex index) const {
   RP_CHECK(index >= compaction_point_.index);
   return FindValueAt(configurations_, index)->second;
@@ -46,8 +65,12 @@ LogIndex Log::GetConfigurationIndexAt(LogIndex index) const {
 LogBase Log::GetBaseAt(LogIndex index) const {
   const LogPosition position = GetPosition(index);
   const auto current = FindValueAt(configurations_, index);
-  LogBase base{position, current->second, current->first,
-               FindValueAt(verification_records_, index)->second, term_history_.GetPrefix(index)};
+  LogBase base{position,
+               current->second,
+               current->first,
+               FindValueAt(verification_records_, index)->second,
+               term_history_.GetPrefix(index),
+               GetChecksum(index)};
   std::erase_if(base.verification_records, [&base](const auto& record) {
     return base.configuration.FindMember(record.first) == nullptr;
   });
@@ -86,6 +109,18 @@ bool Log::Contains(LogPosition position) const {
          GetPosition(position.index) == position;
 }
 
+std::optional<LogPosition> Log::FindFork(LogPosition position, TermChecksum checksum,
+                                         std::span<const Entry> entries) const {
+  while (true) {
+    const TermChecksum own_checksum = Contains(position) ? GetChecksum(position.index) : 0;
+    if (checksum != 0 && own_checksum != 0 && checksum != own_checksum) return position;
+    if (entries.empty() || position.index >= GetLastIndex()) return std::nullopt;
+    checksum = ExtendChecksum(checksum, position, entries.front());
+    position = entries.front().position;
+    entries = entries.subspan(1);
+  }
+}
+
 std::vector<Entry> Log::CopyEntries(LogIndex first, std::size_t max_bytes) const {
   std::vector<Entry> entries;
   std::size_t total_bytes = 0;
@@ -113,6 +148,7 @@ void Log::Append(Entry entry) {
   }
   if (entry.type == EntryType::kVerification) UpdateVerificationRecords(entry);
   term_history_.Append(entry.position);
+  checksums_.push_back(ExtendChecksum(checksums_.back(), GetLastPosition(), entry));
   size_bytes_ += GetEntryBytes(entry);
   entries_.push_back(std::move(entry));
 }
@@ -122,6 +158,7 @@ void Log::TruncateFrom(LogIndex first) {
   while (GetLastIndex() >= first) {
     size_bytes_ -= GetEntryBytes(entries_.back());
     entries_.pop_back();
+    checksums_.pop_back();
   }
   term_history_.TruncateFrom(first);
   configurations_.erase(configurations_.lower_bound(first), configurations_.end());
@@ -135,6 +172,7 @@ void Log::CompactThrough(LogIndex last) {
     compaction_point_ = entries_.front().position;
     size_bytes_ -= GetEntryBytes(entries_.front());
     entries_.pop_front();
+    checksums_.pop_front();
   }
   term_history_.CompactThrough(compaction_point_.index);
   configurations_.erase(configurations_.begin(),

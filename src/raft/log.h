@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <deque>
 #include <map>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "raft/durable_state.h"
@@ -25,13 +27,18 @@ class Log {
 
   // Requires compaction_point().index < index <= GetLastIndex().
   const Entry& GetEntry(LogIndex index) const;
-  // These four require compaction_point().index <= index <= GetLastIndex().
+  // These five require compaction_point().index <= index <= GetLastIndex().
   LogPosition GetPosition(LogIndex index) const;
+  TermChecksum GetChecksum(LogIndex index) const;
   const Configuration& GetConfigurationAt(LogIndex index) const;
   LogIndex GetConfigurationIndexAt(LogIndex index) const;
   LogBase GetBaseAt(LogIndex index) const;
   // Returns whether `position` is the compaction point or an entry.
   bool Contains(LogPosition position) const;
+  // Returns the first position that this log shares with another one, whose entries up to it
+  // differ. The other log has `checksum` at `position`, and then `entries`.
+  std::optional<LogPosition> FindFork(LogPosition position, TermChecksum checksum,
+                                      std::span<const Entry> entries = {}) const;
   // Returns the entries from `first` up to the one that reaches `max_bytes`.
   std::vector<Entry> CopyEntries(LogIndex first, std::size_t max_bytes = SIZE_MAX) const;
   // Returns the last position whose term and index are both at most those of `limit`, or the
@@ -58,6 +65,7 @@ class Log {
 
   LogPosition compaction_point_;
   std::deque<Entry> entries_;
+  std::deque<TermChecksum> checksums_;  // Of the compaction point and of each entry.
   // Never empty. The first key is at most compaction_point_.index.
   std::map<LogIndex, Configuration> configurations_;
   std::map<LogIndex, VerificationRecords> verification_records_;  // Likewise.

@@ -33,6 +33,7 @@ void Raft::StartLogExchange() {
 void Raft::HandleExchange(Message message) {
   const bool is_request = message.kind == MessageKind::kExchange;
   if (!CanExchangeLogs() || !message.verified) return;
+  if (log_.FindFork(message.position, message.checksum, message.entries)) return;
   if (!is_request && !exchanges_.contains(message.from.node)) return;
   LogExchange& exchange = exchanges_[message.from.node];
   const LogPosition end =
@@ -98,6 +99,7 @@ void Raft::FlushExchanges() {
       relayed_position_ = message.entries.back().position;
       relay_expiry_tick_ = tick_count_ + kRelayTimeoutTicks;
     }
+    message.checksum = log_.GetChecksum(message.position.index);
     effects_.messages.push_back(std::move(message));
   }
 }

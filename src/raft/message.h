@@ -39,6 +39,7 @@ struct Message {
   // kAppendReply: the last durable entry that matches the leader's log or, if rejected, the last
   // entry that may match.
   LogPosition position;
+  TermChecksum checksum = 0;  // At `position`, in an append, an exchange and their replies.
   // kAppend: the leader's last committed entry. kExchange and kExchangeReply: the sender's.
   LogPosition commit;
   std::vector<Entry> entries;

@@ -132,7 +132,8 @@ bool Raft::ObserveTerm(const Message& message) {
   if (is_proposed_term) return true;
   if (message.term > term()) BecomeFollower(message.term, NodeId{});
   if (message.term == term()) return true;
-  if (message.kind == MessageKind::kAppend) RejectAppend(message);  // Deposes a stale leader.
+  // The rejection deposes a stale leader.
+  if (message.kind == MessageKind::kAppend) RejectAppend(message, message.position);
   return false;
 }
 

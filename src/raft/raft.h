@@ -82,9 +82,11 @@ struct Effects {
   // Members that need entries from before the compaction point. Each is named again after every
   // heartbeat until it has a snapshot.
   std::vector<Peer> snapshots_needed;
-  // The group has discarded entries that this replica has committed. Reset it to empty.
+  // The group has discarded entries that this replica has committed, or its log has forked from
+  // another member's (see TermChecksum). Reset it to empty.
   bool diverged = false;
-  // Another run under this node's id has started its verification, so this one is unverified again.
+  // Another run under this node's id has started its verification or written entries, so this one
+  // is unverified again.
   bool superseded = false;
 };
 
@@ -284,7 +286,7 @@ class Raft {
   bool ContradictsCommittedPrefix(LogPosition position) const;
   std::optional<LogPosition> FindCommitConflict(const Message& request) const;
   void HandleAppend(Message request);
-  void RejectAppend(const Message& request);
+  void RejectAppend(const Message& request, LogPosition last_possible_match);
   void FlushAppendReply();
 
   // log_exchange.cc
@@ -316,6 +318,8 @@ class Raft {
 
   // replication.cc: the leader's exchange with one follower.
   void HandleAppendReply(const Message& reply);
+  // Returns whether `reply` names an entry of this term that this leader has forgotten.
+  bool ProvesRollback(const Message& reply) const;
   void HandleAppendRejection(Progress& follower, const Message& reply);
   bool CanDelayEntries(const Progress& follower) const;
   void FlushFollower(Progress& follower);

@@ -15,9 +15,18 @@ constexpr std::uint64_t kMaxDelayedUncommittedEntries = 2;
 
 }  // namespace
 
+bool Raft::ProvesRollback(const Message& reply) const {
+  return reply.position.term == term() && (reply.position.index > log_.GetLastIndex() ||
+                                           log_.FindFork(reply.position, reply.checksum));
+}
+
 void Raft::HandleAppendReply(const Message& reply) {
   Progress* follower = FindProgress(followers_, reply.from.node);
   if (follower == nullptr) return;
+  if (ProvesRollback(reply)) {
+    effects_.diverged = true;
+    return RevokeVerification();
+  }
   follower->RecordReply(reply);
   if (reply.rejected) return HandleAppendRejection(*follower, reply);
 
@@ -108,6 +117,7 @@ void Raft::FlushFollower(Progress& follower) {
 void Raft::SendAppend(Progress& follower, std::vector<Entry> entries) {
   Message request = MakeMessage(MessageKind::kAppend, follower.node);
   request.position = log_.GetPosition(follower.next_index - 1);
+  request.checksum = log_.GetChecksum(request.position.index);
   request.commit = GetCommitPosition();
   request.idle = IsIdle(follower);
   follower.ticks_since_append = 0;

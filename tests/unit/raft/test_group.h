@@ -47,6 +47,7 @@ class TestGroup {
   void CutOneWayLink(NodeId from, NodeId to) { cut_links_.emplace(from, to); }
   void Isolate(NodeId node);
   void HealLinks() { cut_links_.clear(); }
+  void SetAppliedIndex(NodeId node, LogIndex index) { replicas_.at(node).applied_index = index; }
   void SetDiskStalled(NodeId node, bool stalled) { replicas_.at(node).disk_stalled = stalled; }
 
   // Single steps.
