@@ -1,14 +1,18 @@
-# salvage-merge-revives-erased-keys: the merge inserts a key that the cluster wrote and erased again (open)
+# salvage-merge-revives-erased-keys: the merge inserted a key that the cluster had written and erased again (fixed)
 
 **Found by** reading the manual and the code of 0.7.0, in a model-run review.
 
-**Symptom.** If the recovered cluster has erased a key that the base lacks, `restore --base` inserts the copy's record. A range that changed groups on the missed side has no base at all.
+**Symptom.** If the recovered cluster had erased a key that the base lacks, `restore --base` inserted the copy's record.
 
-**Cause.** Records have no versions, and an erasure leaves no trace after compaction. A merge cannot tell "never written here" from "written and erased".
+**Cause.** Records have no versions, and an erasure leaves no record after compaction. The merge could not tell "never written here" from "written and erased".
 
-**Examined.** The buckets' removal lists have such traces, but only once a change window has started the group's clock, and they are joined into hulls after about 20 erasures per bucket. Skipping every key in a hull would
-drop acknowledged writes instead. With the same live state for both histories, no rule is right for both; the merge prefers a revived key to a lost record.
+**Fix.** A forced recovery raises the group's clock, so its buckets list every later erasure for change windows. A salvaged backup now stores its clock, and the merge reads a window from the base's clock on.
+A key under an exact erasure is a conflict. After about 20 erasures a bucket joins the oldest into a hull, and nothing says which keys inside it were erased. The merge inserts none of those, and exits with 1 until the operator gives `--lost-records restore` or `skip`.
 
-**Next.** A recovery could start the clock, and the merge could report the keys under a later removal as conflicts. That was not built.
+**Wrong guesses.** This entry used to say that the recovery would first have to start the clock; it already did. A window also hid a hull inside a lost interval, which the whole recovered range is, so the client now lists those separately.
 
-**Test.** The expected failure `ErasedTwiceTest`.
+**Cost.** The merge reads each range of the live cluster from its first missing key on, and needs a cluster version of at least 0.7.
+
+**Limits.** A restore without a base brings back erased keys, like that of any backup. A recovery under the cluster version 0.6 started no clock. An erasure during the merge races with it.
+
+**Tests.** `MissedSuccessorTest.MergeFindsTheErasuresSinceTheRecovery`, `test_merge_revives_no_key_that_the_recovered_cluster_has_erased`. They replace an expected failure that ran no recovery.

@@ -96,7 +96,7 @@ Status ReportRestore(Client& client, const RestoreSummary& summary) {
                   FindResumePart(summary, is_expiry_explained)));
 }
 
-Status ReportMerge(Client& client, const MergeSummary& summary) {
+Status ReportMerge(Client& client, const MergeSummary& summary, bool skips_possibly_erased) {
   const RestoreSummary& writes = summary.writes;
   if (!writes.error.ok()) {
     return writes.may_have_stored
@@ -126,6 +126,12 @@ Status ReportMerge(Client& client, const MergeSummary& summary) {
         "{} keys were kept, although the salvaged copy lacks them: `retention` changed after the "
         "base, or 0.7.0 salvaged the copy, so they may have expired instead of being erased",
         summary.undetermined_count));
+  }
+  if (summary.possibly_erased_count > 0 && !skips_possibly_erased) {
+    remainders.push_back(fmt::format(
+        "{} records were not inserted, because the cluster has erased many keys around them since "
+        "the recovery, and possibly these; repeat the command with --lost-records restore or skip",
+        summary.possibly_erased_count));
   }
   for (const KeyRegion& region : summary.skipped_regions) {
     PrintDiagnostic(fmt::format("No base: {}", region.ToString()));
@@ -188,18 +194,19 @@ Status RunRestoreWithFallbacks(Client& client, const VerifiedBackup& backup,
 }
 
 Status RunMerge(Client& client, const VerifiedBackup& backup, const std::string& base_directory,
-                const RestoreOptions& options) {
+                RestoreOptions options, std::string_view lost_records) {
   if (options.first_part > 0) {
     return {StatusCode::kInvalidArgument,
             "--from-part does not apply to --base; repeat a failed merge whole"};
   }
   const Result<VerifiedBackup> base = OpenBackup(base_directory, options.range);
   if (!base) return base.error();
+  options.restores_possibly_erased = lost_records == "restore";
   const MergeSummary summary =
       MergeSalvagedBackup(client, backup, *base, options, [](std::string_view key) {
         PrintDiagnostic(fmt::format("Conflict: \"{}\"", absl::CHexEscape(std::string(key))));
       });
-  const Status status = ReportMerge(client, summary);
+  const Status status = ReportMerge(client, summary, lost_records == "skip");
   return summary.writes.may_have_stored ? MakePartialWriteStatus(status) : status;
 }
 
@@ -271,7 +278,7 @@ Status RestorePlainBackup(Client& client, const RestoreArguments& arguments,
   }
   options.report_progress = ProgressPrinter("restored");
   if (arguments.base_directory)
-    return RunMerge(client, *backup, *arguments.base_directory, options);
+    return RunMerge(client, *backup, *arguments.base_directory, options, arguments.lost_records);
   if (!backup->fallbacks.empty()) return RunRestoreWithFallbacks(client, *backup, options);
   const Result<RestoreSummary> summary =
       RestoreBackup(client, backup->directory, backup->summary.part_count, options);
@@ -343,7 +350,8 @@ void AddRestoreCommand(Command command) {
   command.AddFlag("--overwrite", &arguments->options.overwrite,
                   "Replace the values of existing keys");
   command.AddChoice("--lost-records", &arguments->lost_records, {"restore", "skip"},
-                    "What to do with a chain's records that the cluster had lost or expired");
+                    "What to do with a chain's records that the cluster had lost or expired, or "
+                    "with a merge's that it may have erased");
   command.AddFlag("--verify-only", &arguments->verify_only,
                   "Check the backup without contacting a cluster");
   SetClientAction(command, [arguments, command](Client& client) {

@@ -80,6 +80,7 @@ class OfflineReplica final : private bucket::WriteObserver {
     origin.term_starts = history.starts();
     origin.uncommitted_writes = std::move(uncommitted_writes_);
     if (max_cutoff_ != Timestamp::min()) origin.cutoff = max_cutoff_;
+    origin.commit_time = state_.commit_time;
     origin.retention_version = state_.retention.setting_version;
     origin.checkpoint_retention_version = checkpoint_retention_version_;
     // The cluster cannot read a block without its commit times either, although this copy can.

@@ -66,6 +66,7 @@ void EncodeOrigin(const SalvageOrigin& origin, wire::SalvageOrigin& message) {
     ToWire(region, *EncodeEntry(position, *message.add_uncommitted_writes()).mutable_region());
   }
   message.set_checkpoint_index(ToInteger(origin.checkpoint_index));
+  message.set_commit_time(origin.commit_time);
   message.set_retention_version(origin.retention_version);
   message.set_checkpoint_retention_version(origin.checkpoint_retention_version);
   if (origin.cutoff) message.set_cutoff_us(origin.cutoff->time_since_epoch().count());
@@ -89,6 +90,7 @@ SalvageOrigin DecodeOrigin(const wire::SalvageOrigin& message) {
   }
   origin.checkpoint_index =
       LogIndex{message.has_checkpoint_index() ? message.checkpoint_index() : message.last_index()};
+  origin.commit_time = std::min(message.commit_time(), kMaxCommitTime);
   origin.retention_version = message.retention_version();
   origin.checkpoint_retention_version = message.has_checkpoint_retention_version()
                                             ? message.checkpoint_retention_version()

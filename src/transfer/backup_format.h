@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/commit_time.h"
 #include "base/ids.h"
 #include "base/key_region.h"
 #include "format/block.h"
@@ -41,6 +42,7 @@ struct SalvageOrigin {
   // The writes of the entries that the copy did not know to be committed. A later term of the group
   // may have replaced those.
   std::vector<LoggedWrite> uncommitted_writes;
+  CommitTime commit_time = 0;  // The group's clock at `position`. 0.7.0 did not record it.
 };
 
 struct BackupSummary {

@@ -14,6 +14,8 @@ struct RestoreOptions {
   KeyRange range = KeyRange::All();
   SlotMask slots;  // A merge against a base requires all.
   bool overwrite = false;
+  // Whether a merge inserts the records with LaterErasure::kPossible.
+  bool restores_possibly_erased = false;
   std::function<void(std::uint64_t record_count)> report_progress = [](std::uint64_t) {};
 };
 

@@ -11,6 +11,7 @@
 #include "raft/term_history.h"
 #include "routing/coverage_set.h"
 #include "transfer/bulk_writer.h"
+#include "transfer/later_erasures.h"
 
 namespace rpstore {
 namespace {
@@ -145,9 +146,12 @@ Result<const SalvageOrigin*> CheckBase(const VerifiedBackup& salvaged, const Ver
 // Applies changes to the cluster.
 class ChangeWriter {
  public:
-  ChangeWriter(Client& client, const RestoreOptions& options,
+  ChangeWriter(Client& client, const SalvageOrigin& base, const RestoreOptions& options,
                const std::function<void(std::string_view)>& report_conflict)
-      : client_(client), options_(options), report_conflict_(report_conflict) {}
+      : client_(client),
+        options_(options),
+        report_conflict_(report_conflict),
+        later_erasures_(base, options.range.high, std::bind_front(&Client::ReadChanges, &client)) {}
 
   Status AddChange(SalvagedChange change) {
     options_.report_progress(inserts_.stored_count() + puts_.stored_count());
@@ -155,11 +159,18 @@ class ChangeWriter {
       ++summary_.skipped_count;
       return Status::Ok();
     }
+    LaterErasure erasure = LaterErasure::kNone;
     if (!change.base_value && !change.has_diverged_base) {
-      return inserts_.Add(std::move(change.key), std::move(change.salvaged_value).value_or(""));
+      const Result<LaterErasure> found = later_erasures_.FindErasure(change.key);
+      if (!found) return found.error();
+      erasure = *found;
+      if (erasure == LaterErasure::kNone ||
+          (erasure == LaterErasure::kPossible && options_.restores_possibly_erased)) {
+        return inserts_.Add(std::move(change.key), std::move(change.salvaged_value).value_or(""));
+      }
     }
     const auto promise = std::make_shared<std::promise<Result<std::string>>>();
-    pending_reads_.push_back({change, promise->get_future()});
+    pending_reads_.push_back({change, erasure, promise->get_future()});
     client_.GetAsync(std::move(change.key), [promise](Result<std::string> value) {
       promise->set_value(std::move(value));
     });
@@ -182,6 +193,7 @@ class ChangeWriter {
  private:
   struct PendingRead {
     SalvagedChange change;
+    LaterErasure erasure = LaterErasure::kNone;
     std::future<Result<std::string>> live_value;
   };
 
@@ -197,8 +209,13 @@ class ChangeWriter {
       ++summary_.undetermined_count;
       return Status::Ok();
     }
-    if (live_value != change.base_value || change.has_diverged_base) {
+    if (live_value != change.base_value || change.has_diverged_base ||
+        read.erasure == LaterErasure::kCertain) {
       return CountRefusal(change.key, {StatusCode::kAlreadyExists, ""});
+    }
+    if (read.erasure == LaterErasure::kPossible) {
+      ++summary_.possibly_erased_count;
+      return Status::Ok();
     }
     if (!options_.overwrite) {
       ++summary_.deferred_count;
@@ -223,6 +240,7 @@ class ChangeWriter {
   Client& client_;
   const RestoreOptions& options_;
   const std::function<void(std::string_view)>& report_conflict_;
+  LaterErasureFinder later_erasures_;
   MergeSummary summary_;
   BulkWriter inserts_ = MakeWriter(Mutation::Kind::kInsert);
   BulkWriter puts_ = MakeWriter(Mutation::Kind::kPut);
@@ -275,7 +293,8 @@ Status ListSalvagedChanges(const VerifiedBackup& salvaged, const VerifiedBackup&
 MergeSummary MergeSalvagedBackup(Client& client, const VerifiedBackup& salvaged,
                                  const VerifiedBackup& base, const RestoreOptions& options,
                                  const std::function<void(std::string_view key)>& report_conflict) {
-  ChangeWriter writer(client, options, report_conflict);
+  ChangeWriter writer(client, base.summary.salvage_origin.value_or(SalvageOrigin()), options,
+                      report_conflict);
   MergeSummary summary = writer.Finish(ListSalvagedChanges(
       salvaged, base, options.range,
       [&writer](SalvagedChange change) { return writer.AddChange(std::move(change)); }));

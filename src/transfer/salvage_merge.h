@@ -40,16 +40,17 @@ Status ListSalvagedChanges(const VerifiedBackup& salvaged, const VerifiedBackup&
 struct MergeSummary {
   RestoreSummary writes;  // Without part numbers: a failed merge is repeated whole.
   std::uint64_t erased_count = 0;
-  std::uint64_t deferred_count = 0;        // Puts and erasures that need `overwrite`.
-  std::uint64_t skipped_count = 0;         // Records without SalvagedChange::has_base.
-  std::vector<KeyRegion> skipped_regions;  // Contain those records.
-  bool has_unreadable_keys = false;        // See ListUnreadableRegions.
-  std::uint64_t undetermined_count = 0;    // Keys with SalvagedChange::may_have_expired.
+  std::uint64_t deferred_count = 0;         // Puts and erasures that need `overwrite`.
+  std::uint64_t skipped_count = 0;          // Records without SalvagedChange::has_base.
+  std::vector<KeyRegion> skipped_regions;   // Contain those records.
+  bool has_unreadable_keys = false;         // See ListUnreadableRegions.
+  std::uint64_t undetermined_count = 0;     // Keys with SalvagedChange::may_have_expired.
+  std::uint64_t possibly_erased_count = 0;  // Absent keys with LaterErasure::kPossible.
 };
 
 // Applies each change to a key that still has its base value, and passes every key that both sides
-// have changed to `report_conflict`. Only inserts are atomic, so puts and erasures need
-// `options.overwrite`. Ignores `options.first_part`.
+// have changed to `report_conflict`, also one that the cluster has erased since the base. Only
+// inserts are atomic, so puts and erasures need `options.overwrite`. Ignores `options.first_part`.
 MergeSummary MergeSalvagedBackup(Client& client, const VerifiedBackup& salvaged,
                                  const VerifiedBackup& base, const RestoreOptions& options,
                                  const std::function<void(std::string_view key)>& report_conflict);

@@ -7,7 +7,7 @@
 #include "simulation/harness/segment_damage.h"
 #include "simulation/salvage_helpers.h"
 #include "simulation/survivor_fixture.h"
-#include "support/known_bug.h"
+#include "transfer/later_erasures.h"
 
 namespace rpstore {
 namespace {
@@ -246,6 +246,40 @@ TEST_P(MissedSuccessorTest, KeepsItsReplicaWhileItCannotWriteTheCopy) {
   ExpectMergeRestoresTheWrites();
 }
 
+TEST_P(MissedSuccessorTest, MergeFindsTheErasuresSinceTheRecovery) {
+  AddNodesAndWait(2);
+  SimClient& client = AddSurvivorClient();
+  const SalvagedDisk disk(cluster_.machine(kSurvivor).disk());
+  const SalvageOrigin base = disk.GetBackup("-base-").summary.salvage_origin.value();
+  const auto read_window = [&](const ChangeOptions& options, const auto& consume) {
+    return AwaitResult<ChangeEnd>(world_, [&](auto done) {
+      client.core().ReadChanges(
+          options,
+          [&](ChangeBatch batch, Callback<bool> resume) { resume(consume(std::move(batch))); },
+          done);
+    });
+  };
+  const auto find_erasures = [&](const std::vector<std::string>& keys) {
+    LaterErasureFinder finder(base, GetEndKey(), read_window);
+    std::vector<LaterErasure> erasures;
+    erasures.reserve(keys.size());
+    for (const std::string& key : keys) erasures.push_back(finder.FindErasure(key).value());
+    return erasures;
+  };
+  using enum LaterErasure;
+  ASSERT_TRUE(client.Put("inserted", "new").ok());
+  ASSERT_TRUE(client.Erase("inserted").ok());
+  ASSERT_TRUE(client.EraseRange({"r", "s"}).ok());
+  EXPECT_THAT(find_erasures({"absent", "inserted", "key", "range"}),
+              testing::ElementsAre(kNone, kCertain, kNone, kCertain));
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_TRUE(client.Put(fmt::format("key{:03}", index), "value").ok());
+    ASSERT_TRUE(client.Erase(fmt::format("key{:03}", index)).ok());
+  }
+  EXPECT_THAT(find_erasures({"absent", "key000", "key0000", "key199", "zone"}),
+              testing::ElementsAre(kNone, kPossible, kPossible, kCertain, kNone));
+}
+
 TEST_P(MissedSuccessorTest, BaseIsListedUntilTheOperatorDeletesIt) {
   AddNodesAndWait(2);
   cluster_.machine(kSurvivor).CutPower();
@@ -312,21 +346,6 @@ TEST(DivergedBaseTest, MergeUndoesNoWriteThatOnlyTheBaseHasLogged) {
   MergeRecords(client, copy.GetBackup("-live"), base.GetBackup("-live"));
   EXPECT_EQ(client.Get("key"), "new");
   EXPECT_EQ(client.Get("missed"), "value");
-}
-
-TEST(ErasedTwiceTest, MergeRevivesNoKeyThatTheClusterHasWrittenAndErased) {
-  SimCluster cluster({.settings = {}});
-  SimClient& client = cluster.AddClient({.timeout = 30s});
-  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
-  const SalvagedDisk base(cluster.machine(0).disk());
-  ASSERT_TRUE(client.Put("missed", "value").ok());
-  cluster.world().RunFor(1s);
-  const SalvagedDisk copy(cluster.machine(0).disk());
-  ASSERT_TRUE(client.Erase("missed").ok());  // As after a client has repeated the write.
-  MergeRecords(client, copy.GetBackup("-live"), base.GetBackup("-live"));
-  const Result<std::string> value = client.Get("missed");
-  ASSERT_TRUE(value == "value" || value.error().code() == StatusCode::kNotFound);
-  EXPECT_KNOWN_BUG("salvage-merge-revives-erased-keys", !value);
 }
 
 class CutoffCopyTest : public testing::Test {

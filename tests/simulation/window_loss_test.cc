@@ -64,7 +64,10 @@ TEST_F(WindowLossTest, LossOfOneSiblingDoesNotHideAnErasureInTheOther) {
   FinishWindow();
   const KeyRange key = KeyRange::ForKey("key");
   const std::vector<RemovedInterval> expected = {{{"", key.low}, ~kept_slots},
-                                                 {key, ~kept_slots, kept_slots},
+                                                 {.range = key,
+                                                  .lost_slots = ~kept_slots,
+                                                  .erased_slots = kept_slots,
+                                                  .possible_erasures = {{key, ~kept_slots}}},
                                                  {{key.high, GetEndKey()}, ~kept_slots}};
   EXPECT_EQ(removals_, expected);
 }

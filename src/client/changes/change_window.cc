@@ -301,6 +301,13 @@ bool IsCursorOfSelection(const ChangeOptions& options) {
   return cursor && IsHashOfSelection(cursor->selection_hash, options);
 }
 
+Result<std::string> MakeCursorSince(const ChangeOptions& options, CommitTime min_commit_time) {
+  return HashSelection(options, NormalizeRange(options.from, options.to))
+      .map([min_commit_time](std::uint64_t hash) {
+        return EncodeCursor({.selection_hash = hash, .min_commit_time = min_commit_time});
+      });
+}
+
 void StartChangeWindow(Context& context, ChangeOptions options, TimePoint start_time,
                        ClientCore::ChangeConsumer consume, Callback<ChangeEnd> done) {
   context.StartOperation(std::make_unique<ChangeWindow>(context, std::move(options), start_time,

@@ -24,6 +24,8 @@ struct RemovedInterval {
   // The records in `lost_slots` that nobody has written since the previous window, ascending. One
   // that differs from that window's has returned to an older value.
   std::vector<std::string> unchanged_keys;
+  // Where a client may have erased keys outside `erased_slots`: in a hull, or before a loss.
+  std::vector<KeyRegion> possible_erasures;
 
   bool MayHaveExpired(std::string_view key) const;
   // Whether the interval may lack a key that nobody has erased.

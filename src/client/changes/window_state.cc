@@ -60,6 +60,9 @@ Status WindowState::AddPiece(const wire::ScanPiece& piece) {
   }
   const SlotMask slots = ParseRegion(piece.range()).slots;
   for (const wire::Range& range : window.erased()) erased_.Add(FromWire(range), slots);
+  for (const auto* ranges : {&window.erased(), &window.joined()}) {
+    for (const wire::Range& range : *ranges) possibly_erased_.Add(FromWire(range), slots);
+  }
   for (const wire::Range& range : window.lost()) {
     const KeyRegion region = ParseRegion(range);
     lost_.Add(region.range, region.slots & slots);
@@ -90,14 +93,18 @@ void WindowState::DescribeRemovals(const KeyRange& range,
                                    std::vector<RemovedInterval>& intervals) const {
   for (const KeyRegion& lost : TileRange(lost_, range)) {
     for (KeyRegion& erased : TileRange(erased_, lost.range)) {
-      intervals.push_back(
-          {std::move(erased.range), lost.slots, erased.slots - lost.slots, cutoff_});
+      RemovedInterval& interval = intervals.emplace_back(
+          RemovedInterval{std::move(erased.range), lost.slots, erased.slots - lost.slots, cutoff_});
+      if (interval.erased_slots.IsAll()) continue;
+      interval.possible_erasures =
+          possibly_erased_.ListCoveredRegions({interval.range, ~interval.erased_slots});
     }
   }
 }
 
 void WindowState::DropRemovalsBefore(const std::string& bound) {
-  for (CoverageSet* keys : {&removed_, &erased_, &lost_}) keys->Remove({"", bound});
+  for (CoverageSet* keys : {&removed_, &erased_, &possibly_erased_, &lost_})
+    keys->Remove({"", bound});
   added_bytes_ = 0;
 }
 

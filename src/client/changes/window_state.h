@@ -49,6 +49,7 @@ class WindowState {
   bool is_cursor_lost_ = false;  // A group's clock has gone back below it.
   CoverageSet removed_;          // Removals of all kinds, widened to all slots.
   CoverageSet erased_;           // Without hulls.
+  CoverageSet possibly_erased_;  // With hulls.
   CoverageSet lost_;
   Timestamp cutoff_ = Timestamp::min();  // The highest of the pieces.
   std::size_t added_bytes_ = 0;          // Of removals, since the last DropRemovalsBefore.
