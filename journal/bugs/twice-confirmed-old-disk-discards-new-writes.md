@@ -1,4 +1,4 @@
-# twice-confirmed-old-disk-discards-new-writes: A machine from before a wrong `confirm-disks` could be elected, and displace the writes since (open)
+# twice-confirmed-old-disk-discards-new-writes: A machine from before a wrong `confirm-disks` could be elected, and displace the writes since (narrowed)
 
 **Found by** a model-run reading of [an earlier fix](repeated-generation-reuses-terms.md), and then reproduced in a Raft test.
 
@@ -11,4 +11,9 @@ With verified voters, the test kept the write without the rule too. With the rul
 
 **Not built.** Unverified voters could refuse too, but two correct commands under a clock that was set back would then stop the group.
 
-**Test.** `AuthorizationTest.VoterFromTwoForgottenAuthorizationsIsNotElected` is the expected failure.
+**Fix.** The command's generation is at least the number of days since 2026. It thus outranks the forgotten ones of earlier days, unless there were more of those than days since. The command raises the term that it sends, so nodes of 0.7.0 follow it.
+Hours would use up the 16 bits of a generation in seven years.
+
+**What remains.** All three commands on one day. A and B then have the state of a first confirmation, and only a finer time could outrank C.
+
+**Tests.** `ForgottenConfirmationsTest`. `AuthorizationTest.VoterFromTwoForgottenAuthorizationsIsNotElected` is the expected failure.

@@ -136,8 +136,9 @@ class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
       raft::Authorization& authorization = authorizations_[id];
       if (authorization.voters != decision.authorization.voters) {
         authorization = decision.authorization;
-        authorization.unix_time_s =
-            std::chrono::system_clock::to_time_t(invocation_->context.runtime.GetWallTime());
+        SetAuthorizationTime(
+            std::chrono::system_clock::to_time_t(invocation_->context.runtime.GetWallTime()),
+            authorization);
       }
       wire::AuthorizationRequest::Group message;
       message.set_group(ToInteger(id));

@@ -117,6 +117,34 @@ TEST_F(ConfirmDisksTest, DoesNotSucceedWhileAGroupHasNoRunningReplica) {
   EXPECT_TRUE(result.at("has_ownerless_keys") == true || !result.at("waiting_groups").empty());
 }
 
+// Node 0 runs on a disk from before two commands that node 1 has missed.
+TEST(ForgottenConfirmationsTest, CommandOnALaterDayOutranksThem) {
+  SimCluster cluster({.settings = {{"replace-after", "1h"}}});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  const auto reboot_without = [&](std::size_t absent_node) {
+    for (const std::size_t node : {0, 1, 2}) cluster.machine(node).CutPower();
+    for (const std::size_t node : {0, 1, 2}) {
+      if (node != absent_node) EXPECT_TRUE(cluster.StartNode(node).ok());
+    }
+    cluster.world().RunFor(5s);
+  };
+  const auto confirm_and_write = [&](std::size_t absent_node, const char* value) {
+    reboot_without(absent_node);
+    EXPECT_TRUE(client.Administer("node-confirm-disks"));
+    EXPECT_TRUE(client.Put("key", value).ok());
+  };
+  for (const std::size_t node : {0, 1}) cluster.machine(node).CutPower();
+  const DiskImage old_disk = cluster.machine(0).disk().CopyImage();
+  for (const char* value : {"first", "second"}) confirm_and_write(1, value);
+  cluster.machine(0).CutPower();
+  cluster.machine(0).disk().RestoreImage(old_disk);
+  for (const std::size_t node : {0, 1, 2}) cluster.machine(node).JumpWallClock(24h);
+  confirm_and_write(2, "third");
+  reboot_without(3);
+  EXPECT_EQ(cluster.AddClient({.timeout = 30s}).Get("key"), "third");
+}
+
 TEST(OpenHandoffConfirmDisksTest, DoesNotSucceedWhileTheTargetHasNoRunningReplica) {
   SimCluster cluster({.node_count = 4, .settings = {{"replace-after", "1h"}}});
   SimClient& client = cluster.AddClient({.timeout = 30s});
