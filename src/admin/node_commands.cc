@@ -48,14 +48,10 @@ RetryPolicy MakeDeadRemovalRetryPolicy(Invocation& invocation, bool is_forced) {
 }
 
 DeadRemovalOptions ParseDeadRemovalOptions(const nlohmann::json& arguments) {
-  DeadRemovalOptions options{.accepts_data_loss = arguments.value("accept_data_loss", false),
-                             .lists_only = arguments.value("list_only", false),
-                             .expected_list_id = arguments.value("list_id", ""),
-                             .are_powered_off = arguments.value("powered_off", false)};
-  if (arguments.contains("remaining_nodes")) {
-    options.remaining_host_count = arguments.at("remaining_nodes").get<std::size_t>();
-  }
-  return options;
+  return {.accepts_data_loss = arguments.value("accept_data_loss", false),
+          .lists_only = arguments.value("list_only", false),
+          .expected_list_id = arguments.value("list_id", ""),
+          .statements = ParseOperatorStatements(arguments)};
 }
 
 // Passes a report and the named nodes to `done`.

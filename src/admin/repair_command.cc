@@ -41,7 +41,8 @@ void ReplyWithRefusal(const InvocationPointer& invocation) {
 void RunRepair(const InvocationPointer& invocation) {
   const nlohmann::json& arguments = invocation->arguments;
   if (!arguments.value("accept_data_loss", false)) return ReplyWithRefusal(invocation);
-  RepairOptions options{.lists_only = arguments.value("list_only", false)};
+  RepairOptions options{.lists_only = arguments.value("list_only", false),
+                        .statements = ParseOperatorStatements(arguments)};
   if (arguments.contains("listed_changes")) {
     options.listed_change_ids = arguments.at("listed_changes").get<std::set<std::string>>();
   }

@@ -42,7 +42,7 @@ Status MakeDataLossRefusal(const Status& completeness, const std::vector<Unavail
       "--accept-data-loss. {} Affected ranges: {}",
       completeness.ok() ? "" : fmt::format("Also, {}. ", completeness.message()),
       plan.unleased_hosts.empty() ? std::string(kForcedRecoveryPrecondition)
-                                  : DescribeUnleasedHosts(plan),
+                                  : DescribeUnleasedHosts(plan.unleased_hosts),
       ranges.size());
   for (std::size_t index = 0; index < std::min(ranges.size(), kMaxListedRanges); ++index) {
     message += "\n  " + ranges[index].region.ToString();
@@ -118,9 +118,9 @@ nlohmann::json ListNodeAddresses(const ClusterReport& cluster, const NodeSet& no
 
 void DeclareNodesDead(const InvocationPointer& invocation, const ClusterReport& cluster,
                       const NodeSet& nodes, const DeadRemovalOptions& options) {
-  const Result<RemovalPlan> plan = PlanRemoval(
-      cluster, {nodes, options.accepts_data_loss, CheckNodeListIsCurrent(*invocation, cluster),
-                options.are_powered_off, options.remaining_host_count});
+  const Result<RemovalPlan> plan =
+      PlanRemoval(cluster, {nodes, options.accepts_data_loss,
+                            CheckNodeListIsCurrent(*invocation, cluster), options.statements});
   if (!plan) return invocation->reply(MakeError(plan.error()));
   const nlohmann::json addresses = ListNodeAddresses(cluster, nodes);
   if (options.lists_only && !options.accepts_data_loss)

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "cluster_report/cluster_report.h"
 #include "node_context/invocation.h"
+#include "recovery/plan/power_off_check.h"
 
 namespace rpstore::admin {
 
@@ -17,9 +17,7 @@ struct DeadRemovalOptions {
   bool lists_only = false;
   // Unless empty, the command also only lists if this id was issued for other groups at risk.
   std::string expected_list_id;
-  // See RemovalRequest.
-  bool are_powered_off = false;
-  std::optional<std::size_t> remaining_host_count;
+  OperatorStatements statements;
 };
 
 // Runs `node remove --dead` for `nodes`, and replies to `invocation`. `cluster` comes from

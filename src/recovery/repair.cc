@@ -227,7 +227,20 @@ class Repair : public std::enable_shared_from_this<Repair> {
     Reply("");
   }
 
+  // The commands that declared the other lost nodes dead have checked those.
+  Status CheckDepartedNodesAreStopped() const {
+    NodeSet nodes;
+    for (const NodeInfo& node : cluster_->ListNodes(NodeState::kRestartable)) {
+      nodes.insert(node.peer.id);
+    }
+    return CheckOperatorStatements(*cluster_, options_.statements, nodes,
+                                   ListUnleasedHosts(*cluster_, nodes, {}));
+  }
+
   void SelectListedChanges() {
+    if (const Status status = CheckDepartedNodesAreStopped(); !status.ok()) {
+      return Reply(status.message());
+    }
     const auto is_unlisted = [this](const OwnershipChange& change) {
       return options_.listed_change_ids &&
              !options_.listed_change_ids->contains(GetChangeId(change));

@@ -7,6 +7,7 @@
 
 #include "cluster_report/cluster_report.h"
 #include "node_context/invocation.h"
+#include "recovery/plan/power_off_check.h"
 
 namespace rpstore::admin {
 
@@ -15,6 +16,7 @@ struct RepairOptions {
   // If set, only the changes with these ids are made. An interrupted caller gets no reply, so it
   // must know of each change beforehand.
   std::optional<std::set<std::string>> listed_change_ids;
+  OperatorStatements statements;  // About the former nodes that it declares dead.
 };
 
 struct PlannedChange {

@@ -172,6 +172,35 @@ def test_runbook_merges_each_generation_of_repeated_recoveries(cluster, tmp_path
     assert [record["key"] for record in scan_records(cluster)] == ["missed0", "missed1"]
 
 
+def test_merge_revives_no_key_that_the_recovered_cluster_has_erased(cluster, tmp_path):
+    cluster.wait_until_groups_are_founded()
+    cluster.run_command("put", "old", "value")
+    cluster.run_command("verify")
+    survivor, *lost_nodes = cluster.nodes
+    survivor.kill()
+    for key in ("a-missed", "m-enclosed", "z-erased"):
+        cluster.run_command("put", key, "value")
+    for node in lost_nodes:
+        node.kill()
+    recover_from_survivor(cluster, lost_nodes, survivor)
+    # The erasures of four long keys exceed a bucket's list, and are joined.
+    for key in [*(letter * 400 for letter in "lnop"), "z-erased"]:
+        cluster.run_command("put", key, "value")
+        cluster.run_command("erase", key)
+    [backup] = salvage_backups(lost_nodes[0].data_directory, tmp_path / "lost")
+    [base] = [path for path in salvage_backups(survivor.data_directory, tmp_path / "base")
+              if path.name.startswith(backup.name[:16] + "-base-")]
+
+    def merge(*options):
+        result = cluster.run_command("restore", backup, "--base", base, *options, check=False)
+        assert result.returncode == 1 and 'Conflict: "z-erased"' in result.stderr, result
+        assert ("--lost-records" in result.stderr) == ("--lost-records" not in options), result
+        return [record["key"] for record in scan_records(cluster)]
+
+    assert merge("--overwrite") == merge("--lost-records", "skip") == ["a-missed", "old"]
+    assert merge("--lost-records", "restore") == ["a-missed", "m-enclosed", "old"]
+
+
 def test_merge_skips_the_records_that_the_base_could_not_read(cluster, tmp_path):
     for name in ("intact", "damaged"):
         shutil.unpack_archive(FIXTURE_DIRECTORY / "095b997.tar.xz", tmp_path / name)
@@ -287,6 +316,27 @@ def test_wrong_directories_are_refused(cluster, tmp_path):
     assert not (data_directory / "c").exists()
     result = run_salvage(data_directory, tmp_path / "d")
     assert result.returncode == 1 and "Stop it to read its replicas" in result.stderr, result
+
+
+def test_seed_of_the_previous_release_removes_no_node_with_the_only_copy(start_cluster):
+    old = start_cluster(binary_path=get_previous_binary_path())
+    new = use_binary(old, get_binary_path())
+    import_expirable_records(old)
+    old.run_command("config", "set", "retention", "1h", "--accept-data-loss")
+    wait_until(lambda: len({copy["node"] for copy in list_copies(old)}) == 3,
+               "every node has retained a copy")
+    old.add_node()
+    old.wait_until_healthy()
+    address = old.nodes[0].address
+    old.run_command("node", "drain", address)
+    old.run_command("verify")  # A new replica retains a copy too, when it applies the log.
+    old.run_command("copies", "delete",
+                    *(copy["name"] for copy in list_copies(old) if copy["node"] != address))
+    result = new.run_command("node", "remove", address, check=False)
+    assert result.returncode == 2 and "-cutoff-" in result.stderr, result
+    new.run_command("copies", "delete", "--reason", "cutoff")
+    for _ in range(2):
+        new.run_command("node", "remove", address)
 
 
 def test_previous_release_starts_on_a_directory_with_copies(start_cluster, tmp_path):

@@ -150,10 +150,12 @@ class ForcedRecoveryTest : public testing::Test {
     return owners.size();
   }
 
-  std::string http_address_;  // That each node advertises from its next start on.
+  std::string http_address_;           // That each node advertises from its next start on.
+  bool uses_membership_lease_ = true;  // Likewise.
   SimCluster cluster_{
       {.node_count = 18, .settings = {}, .configure_node = [this](NodeOptions& options) {
          options.http_address = http_address_;
+         options.uses_membership_lease = uses_membership_lease_;
        }}};
   SimulatedWorld& world_ = cluster_.world();
   SimClient& client_ = cluster_.AddClient({.timeout = 120s});

@@ -639,6 +639,24 @@ TEST_F(LostGroupTest, LearnersOfLostGroupsDoNotBlockFurtherReplicas) {
   EXPECT_TRUE(reply) << reply.error().ToString();
 }
 
+TEST_F(LostGroupTest, RepairDeclaresNodesWithoutALeaseDeadOnlyIfTheyArePoweredOff) {
+  uses_membership_lease_ = false;
+  CrashAllNodes();
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(10s);
+  CrashAllNodes();
+  DetachDisks(source_);
+  const json refusal = Repair();
+  EXPECT_NE(refusal.value("error", "").find("--powered-off"), std::string::npos) << refusal;
+  EXPECT_EQ(refusal["departed_nodes"], json::array());
+  json arguments = {{"accept_data_loss", true}, {"powered_off", true}, {"remaining_nodes", 19}};
+  EXPECT_EQ(client_.Administer("repair", arguments).value()["ok"], false);
+  EXPECT_EQ(CountOwners(), 0);
+  arguments["remaining_nodes"] = 18;
+  EXPECT_EQ(client_.Administer("repair", arguments).value()["departed_nodes"].size(), 3);
+  EXPECT_EQ(CountOwners(), 1);
+}
+
 TEST_F(LostGroupTest, ForgottenGroupNeverServesARangeThatRepairRecreated) {
   CrashAllNodes();
   DetachDisks(source_);

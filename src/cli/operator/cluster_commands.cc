@@ -7,6 +7,7 @@
 #include "cli/console.h"
 #include "cli/operator/admin_client.h"
 #include "cli/operator/copy_commands.h"
+#include "cli/operator/old_seed_checks.h"
 #include "cli/operator/report_format.h"
 #include "cli/operator/status_format.h"
 #include "membership/cluster_settings.h"
@@ -113,9 +114,11 @@ json PrintPlannedChanges(const json& planned_changes) {
 
 // After an interruption, a repetition finds nothing to list. So each call may make only the changes
 // that are already printed.
-Status RepairOwnership(Client& client, bool accept_data_loss, std::chrono::nanoseconds timeout) {
+Status RepairOwnership(Client& client, bool accept_data_loss, const PowerOffFlags& power_off,
+                       std::chrono::nanoseconds timeout) {
   const auto start_time = std::chrono::steady_clock::now();
   json arguments = {{"accept_data_loss", accept_data_loss}, {"listed_changes", json::array()}};
+  power_off.AddArguments(arguments);
   while (true) {
     json result;
     RP_RETURN_IF_ERROR(CallAdmin(client, "repair", arguments, result));
@@ -131,6 +134,7 @@ Status RepairOwnership(Client& client, bool accept_data_loss, std::chrono::nanos
       return MakeStatus(StatusCode::kUnavailable, "repair stopped: {}", result.value("error", ""));
     if (std::chrono::steady_clock::now() - start_time >= timeout)
       return {StatusCode::kUnavailable, "repair stopped: the timeout expired"};
+    if (MayReachOldSeed(client)) RP_RETURN_IF_ERROR(CheckRepairForOldSeed(client, power_off));
     arguments["listed_changes"] = PrintPlannedChanges(result["planned_changes"]);
   }
 }
@@ -188,12 +192,15 @@ const CommandRegistration kRegistration([](Command& root) {
   auto accept_data_loss = std::make_shared<bool>();
   repair.AddFlag("--accept-data-loss", accept_data_loss.get(),
                  "Required: allows deleting one of two copies of a range");
+  auto power_off = std::make_shared<PowerOffFlags>();
+  power_off->AddTo(repair);
   auto connection = std::make_shared<ConnectionFlags>();
   connection->timeout = std::chrono::hours(1);
   connection->AddTo(repair);
-  repair.SetAction([connection, accept_data_loss] {
+  repair.SetAction([connection, accept_data_loss, power_off] {
+    RP_RETURN_IF_ERROR(power_off->CheckConsistency(*accept_data_loss));
     auto client = connection->OpenClient();
-    return client ? RepairOwnership(**client, *accept_data_loss, connection->timeout)
+    return client ? RepairOwnership(**client, *accept_data_loss, *power_off, connection->timeout)
                   : client.error();
   });
   AddConfigCommands(root);

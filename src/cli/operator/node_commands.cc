@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <optional>
-#include <set>
+#include <map>
+#include <utility>
 
 #include "base/error.h"
 #include "cli/connection_flags.h"
@@ -12,6 +11,7 @@
 #include "cli/operator/admin_client.h"
 #include "cli/operator/confirm_disks_command.h"
 #include "cli/operator/dead_node_probe.h"
+#include "cli/operator/old_seed_checks.h"
 #include "cli/operator/report_format.h"
 
 namespace rpstore {
@@ -27,22 +27,14 @@ struct NodeFlags {
   bool cancel = false;
   bool dead = false;
   bool accept_data_loss = false;
-  bool powered_off = false;
-  std::optional<std::uint64_t> remaining_nodes;
+  PowerOffFlags power_off;
   std::map<std::string, std::string> running_seeds;  // See ListRunningSeeds.
 
   Status CheckConsistency() const {
-    const auto refuse = [](const char* message) {
-      return Status(StatusCode::kInvalidArgument, message);
-    };
-    if (accept_data_loss && !dead) return refuse("--accept-data-loss needs --dead");
-    if ((powered_off || remaining_nodes) && !accept_data_loss) {
-      return refuse("--powered-off and --remaining-nodes need --accept-data-loss");
+    if (accept_data_loss && !dead) {
+      return {StatusCode::kInvalidArgument, "--accept-data-loss needs --dead"};
     }
-    if (!powered_off || remaining_nodes) return Status::Ok();
-    return refuse(
-        "--powered-off needs --remaining-nodes N, where N counts all other nodes of the cluster, "
-        "also stopped ones");
+    return power_off.CheckConsistency(accept_data_loss);
   }
 
   json GetArguments() const {
@@ -50,9 +42,8 @@ struct NodeFlags {
                       {"cancel", cancel},
                       {"dead", dead},
                       {"accept_data_loss", accept_data_loss},
-                      {"powered_off", powered_off},
                       {"running_nodes", running_seeds}};
-    if (remaining_nodes) arguments["remaining_nodes"] = *remaining_nodes;
+    power_off.AddArguments(arguments);
     return arguments;
   }
 };
@@ -97,31 +88,6 @@ json GetAffectedRegions(const json& result) {
   return regions;
 }
 
-// Compatibility with 0.7.0: its nodes ignore the operator's statements.
-Status CheckStatementsForOldSeed(Client& client, const NodeFlags& flags, const json& preview) {
-  if (preview.contains("checks_power_off")) return Status::Ok();
-  if (!flags.powered_off) {
-    return {StatusCode::kInvalidArgument,
-            "nothing was changed. The seed runs 0.7.0, and cannot tell whether a lease stops the "
-            "nodes. Power their machines off, and add --powered-off --remaining-nodes N"};
-  }
-  json status;
-  RP_RETURN_IF_ERROR(CallAdmin(client, "status", {}, status));
-  std::set<json> addresses;
-  for (const json& node : status["nodes"]) {
-    const auto is_named = [&](const json& named) { return named["id"] == node["id"]; };
-    if ((node["mode"] == "active" || node["mode"] == "draining") &&
-        std::none_of(preview["nodes"].begin(), preview["nodes"].end(), is_named)) {
-      addresses.insert(node["address"]);
-    }
-  }
-  if (addresses.size() == flags.remaining_nodes) return Status::Ok();
-  return MakeStatus(StatusCode::kInvalidArgument,
-                    "nothing was changed. Besides the named nodes, the cluster knows {} and not "
-                    "--remaining-nodes: start any node that `rpstore status` does not list",
-                    addresses.size());
-}
-
 // If the command is interrupted after the recovery has begun, a repetition finds nothing to list.
 // So the node changes nothing until `preview`, which is printed, has the current groups at risk.
 Status RecoverListedRanges(Client& client, const NodeFlags& flags, json& preview, json& result) {
@@ -130,7 +96,9 @@ Status RecoverListedRanges(Client& client, const NodeFlags& flags, json& preview
   RP_RETURN_IF_ERROR(RetryWhileUnavailable(flags.connection.timeout, kPollInterval, [&] {
     return CallAdmin(client, "node-remove", arguments, preview);
   }));
-  RP_RETURN_IF_ERROR(CheckStatementsForOldSeed(client, flags, preview));
+  if (!preview.contains("checks_power_off")) {
+    RP_RETURN_IF_ERROR(CheckStatementsForOldSeed(client, flags.power_off, preview["nodes"]));
+  }
   arguments.erase("list_only");
   return RetryWhileUnavailable(flags.connection.timeout, kPollInterval, [&] {
     if (arguments["list_id"] != preview["list_id"]) {
@@ -150,6 +118,10 @@ Status RemoveNodes(Client& client, const NodeFlags& parsed_flags) {
   if (flags.dead) {
     RP_RETURN_IF_ERROR(RetryWhileUnavailable(flags.connection.timeout, kPollInterval,
                                              [&] { return ProbeNodes(client, flags); }));
+  } else if (MayReachOldSeed(client)) {
+    json result;
+    RP_RETURN_IF_ERROR(WaitUntilDone(client, "node-drain", flags, result));
+    RP_RETURN_IF_ERROR(CheckCopiesForOldSeed(client));
   }
   json preview = json::object();
   json result;
@@ -226,11 +198,7 @@ const CommandRegistration kRegistration([](Command& root) {
                  "The nodes are permanently stopped: fence them instead of draining");
   remove.AddFlag("--accept-data-loss", &flags->accept_data_loss,
                  "With --dead: recover groups even from one replica or an unverified one");
-  remove.AddFlag(
-      "--powered-off", &flags->powered_off,
-      "With --accept-data-loss: the nodes cannot run again, so no lease has to stop them");
-  remove.AddOption("--remaining-nodes", &flags->remaining_nodes,
-                   "With --powered-off: the number of all other nodes, running or not");
+  flags->power_off.AddTo(remove);
 
   Command safe =
       node.AddSubcommand("safe-to-stop", "Wait until every group keeps a quorum without the nodes");

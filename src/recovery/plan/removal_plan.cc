@@ -1,12 +1,9 @@
 #include "recovery/plan/removal_plan.h"
 
 #include <absl/algorithm/container.h>
-#include <fmt/format.h>
 
-#include "cluster_report/lease_quorum.h"
 #include "cluster_report/recovery_node.h"
 #include "cluster_report/removal_record.h"
-#include "runtime/address.h"
 #include "settings/retention_suspension.h"
 
 namespace rpstore::admin {
@@ -44,69 +41,7 @@ bool MayHaveLostWrites(const GroupReport& group) {
          absl::c_any_of(ListAllReplicas(group), std::mem_fn(&wire::ReplicaReport::damaged));
 }
 
-// One member of a group serves nothing alone.
-bool MaySilentNodesFormQuorum(const ClusterReport& cluster) {
-  const auto is_silent = [&](NodeId voter) { return !cluster.reports.contains(voter); };
-  return !cluster.completeness.status.ok() ||
-         absl::c_any_of(cluster.groups, [&](const auto& entry) {
-           return absl::c_count_if(entry.second.possible_voters, is_silent) > 1;
-         });
-}
-
-// Includes the voters that an earlier command has declared dead. A removed node is in no group.
-std::set<std::string> ListUnleasedHosts(const ClusterReport& cluster, NodeSet dead_nodes,
-                                        const std::vector<const GroupReport*>& groups) {
-  std::set<std::string> hosts;
-  if (!MaySilentNodesFormQuorum(cluster)) return hosts;
-  for (const GroupReport* group : groups) {
-    for (const NodeId voter : group->possible_voters) {
-      if (cluster.GetNodeState(voter) == NodeState::kDead) dead_nodes.insert(voter);
-    }
-  }
-  for (const NodeId id : dead_nodes) {
-    const NodeInfo& node = cluster.GetNode(id);
-    if (node.mode == NodeMode::kRemoved || !MayKeepLease(cluster, node, dead_nodes)) continue;
-    hosts.emplace(GetHostAddress(node.peer.address));
-  }
-  return hosts;
-}
-
-// Nodes that need no grant of a survivor may also have moved replicas to hosts that no survivor
-// knows. Only the operator can tell.
-Status CheckRemainingHostCount(const ClusterReport& cluster, const RemovalRequest& request) {
-  if (!request.remaining_host_count) return Status::Ok();
-  std::set<std::string_view> hosts;
-  for (const auto& [id, node] : cluster.nodes) {
-    if (node.mode >= NodeMode::kRemoved || request.nodes.contains(id)) continue;
-    hosts.insert(GetHostAddress(node.peer.address));
-  }
-  if (hosts.size() == *request.remaining_host_count) return Status::Ok();
-  return MakeStatus(StatusCode::kInvalidArgument,
-                    "--remaining-nodes is {}, but the cluster knows {} besides the named ones; "
-                    "nothing was changed. A node that `rpstore status` does not list may hold the "
-                    "newest records: start it, and repeat the command once it is listed",
-                    *request.remaining_host_count, hosts.size());
-}
-
-Status CheckOperatorStatements(const ClusterReport& cluster, const RemovalRequest& request,
-                               const RemovalPlan& plan) {
-  if (plan.unleased_hosts.empty() || request.are_powered_off) {
-    return CheckRemainingHostCount(cluster, request);
-  }
-  return MakeStatus(StatusCode::kInvalidArgument, "nothing was changed. {}",
-                    DescribeUnleasedHosts(plan));
-}
-
 }  // namespace
-
-std::string DescribeUnleasedHosts(const RemovalPlan& plan) {
-  return fmt::format(
-      "No membership lease stops {}: if they run or restart behind a partition, they serve "
-      "outdated records and acknowledge writes that are lost. Power their machines off or move "
-      "their data directories away, and add --powered-off --remaining-nodes N, where N counts "
-      "all other nodes of the cluster, also stopped ones.",
-      fmt::join(plan.unleased_hosts, ", "));
-}
 
 Result<RemovalPlan> PlanRemoval(const ClusterReport& cluster, const RemovalRequest& request) {
   const NodeSet& named = request.nodes;
@@ -139,7 +74,8 @@ Result<RemovalPlan> PlanRemoval(const ClusterReport& cluster, const RemovalReque
   if (plan.risks_data_loss)
     plan.unleased_hosts = ListUnleasedHosts(cluster, plan.dead_nodes, groups);
   if (request.accepts_data_loss) {
-    const Status status = CheckOperatorStatements(cluster, request, plan);
+    const Status status =
+        CheckOperatorStatements(cluster, request.statements, named, plan.unleased_hosts);
     if (!status.ok()) return MakeError(status);
   }
   if (request.node_list_status.ok())

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "recovery/plan/power_off_check.h"
 #include "recovery/plan/recovery_plan.h"
 
 namespace rpstore::admin {
@@ -15,9 +16,7 @@ struct RemovalRequest {
   bool accepts_data_loss = false;
   // Why the collecting node may not know every node. Such a node may hold the newest replica.
   Status node_list_status;
-  // The operator's statements: that the dead nodes cannot run, and how many hosts remain.
-  bool are_powered_off = false;
-  std::optional<std::size_t> remaining_host_count;
+  OperatorStatements statements;
 };
 
 struct RemovalPlan {
@@ -37,8 +36,5 @@ struct RemovalPlan {
 // Fails if a named node has answered, if a forced recovery would start from an outdated list of
 // nodes, or if it has `unleased_hosts` that are not stated to be powered off.
 Result<RemovalPlan> PlanRemoval(const ClusterReport& cluster, const RemovalRequest& request);
-
-// Returns what an operator must do about the `unleased_hosts` of `plan`.
-std::string DescribeUnleasedHosts(const RemovalPlan& plan);
 
 }  // namespace rpstore::admin

@@ -116,9 +116,10 @@ TEST(RemovalPlanTest, Decisions) {
        }},
   };
   for (const Case& entry : cases) {
-    EXPECT_EQ(SummarizePlan(PlanRemoval(
-                  ClassifyAfter(entry.change),
-                  {.nodes = entry.nodes, .accepts_data_loss = true, .are_powered_off = true})),
+    EXPECT_EQ(SummarizePlan(PlanRemoval(ClassifyAfter(entry.change),
+                                        {.nodes = entry.nodes,
+                                         .accepts_data_loss = true,
+                                         .statements = {.are_powered_off = true}})),
               entry.expected)
         << entry.name;
   }
@@ -183,7 +184,7 @@ TEST(RemovalPlanTest, NodesThatNoLeaseStopsMustBePoweredOff) {
     EXPECT_EQ(summary.find("No membership lease stops node1:1:") != std::string::npos,
               entry.is_refused)
         << entry.name << ": " << summary;
-    request.are_powered_off = true;
+    request.statements.are_powered_off = true;
     EXPECT_TRUE(PlanRemoval(fleet.Classify(), request)) << entry.name;
   }
 }
