@@ -25,6 +25,11 @@ The timeout at first counted voters and not hosts. A former member then stopped 
 serving the older ones would be a wrong answer. Reads of that block fail, and `rpstore salvage` reads the older copy. The block's checksum cannot prove an older copy
 current either: replicas flush and compact independently, so their blocks differ, and a stored record names no log index.
 
+**Why no fix is possible:** Let a client overwrite the block's keys with random values of the same lengths after the former member has left, and let the damage destroy more than the parity covers. The logs are compacted, and the other two disks are lost.
+The table's index has only the block's bounds, count and sizes. The only other bytes that depend on those values are the parity, the page checksums and the trailer, 1.7% of the file. If the destroyed values are larger than that,
+two histories with different values leave the same bytes on every disk, and any answer is wrong in one of them. Where nothing has changed, a repair could encode the older records again and compare the page checksums.
+That helps only if the replica had merged all of the block's range into that one block, and it yields the records that the runbook's `restore --fallback` yields today. It was not built.
+
 **Peers:** CockroachDB stops a node that finds a damaged table; repairing single replicas is its open issue 67568. TiKV's remedy for a range whose replicas are damaged is Online Unsafe
 Recovery, which its manual calls lossy.
 

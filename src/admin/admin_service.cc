@@ -13,6 +13,7 @@
 #include "base/upgrade.h"
 #include "cluster_report/cluster_report.h"
 #include "cluster_report/node_report.h"
+#include "controller/controller.h"
 #include "runtime/address.h"
 #include "runtime/audit_log.h"
 #include "settings/setting_exchange.h"
@@ -198,11 +199,15 @@ class CommandDispatcher final : public AdminService {
       step_timers_.erase(step_timer);
       SendResult(token, std::move(result));
     };
+    const TimePoint arrival_time = incoming.GetEarliestArrivalTime();
+    const auto was_paused = [this, arrival_time] {
+      return controller_.GetContinuousUptime() < context_.runtime.Now() - arrival_time;
+    };
     try {
-      command.run(std::make_shared<admin::Invocation>(admin::Invocation{
-          context_, controller_, *step_timer, std::move(arguments), deadline,
-          guard_.Wrap(send_reply), token, caller_time, incoming.GetEarliestArrivalTime(),
-          context_.transport.GetCurrentCaller()}));
+      command.run(std::make_shared<admin::Invocation>(
+          admin::Invocation{context_, controller_, *step_timer, std::move(arguments), deadline,
+                            guard_.Wrap(send_reply), token, caller_time, arrival_time,
+                            context_.transport.GetCurrentCaller(), was_paused}));
     } catch (const nlohmann::json::exception& error) {
       send_reply(MakeError(StatusCode::kInvalidArgument, "invalid arguments for {}: {}",
                            command.name, error.what()));

@@ -214,6 +214,14 @@ json ListDuplicateNodes(const ClusterReport& cluster) {
   return entries;
 }
 
+std::set<std::string> ListAddressesWithoutVolumes(const Membership& membership) {
+  std::set<std::string> addresses;
+  for (const NodeInfo& node : placement::ListNodesWithoutVolumes(membership)) {
+    if (node.up) addresses.emplace(GetHostAddress(node.peer.address));
+  }
+  return addresses;
+}
+
 // One entry per process. The id of a host names all its event loops.
 json ListUnconfirmedNodes(const Membership& membership, const ClusterReport& cluster) {
   std::set<std::pair<std::string, std::string>> addresses_by_previous_id;
@@ -256,6 +264,7 @@ json DescribeCluster(const Membership& membership, const ClusterReport& cluster)
   AddNodes(cluster, status);
   status["duplicate_nodes"] = ListDuplicateNodes(cluster);
   status["unconfirmed_nodes"] = ListUnconfirmedNodes(membership, cluster);
+  status["nodes_without_volumes"] = ListAddressesWithoutVolumes(membership);
   status["foreign_addresses"] = ListForeignAddresses(cluster);
   SummarizeNodes(status);
   MarkZoneNeededForLeases(cluster, status["zones"]);

@@ -212,6 +212,14 @@ void AddNodeWarnings(const json& status, json& problems) {
             "volume. If the other directory is lost, run `rpstore node remove --dead {1}`.",
             node.value("address", ""), node.value("previous_id", "")));
   }
+  for (const std::string& address :
+       status.value("nodes_without_volumes", std::set<std::string>())) {
+    problems += MakeProblem(
+        "warning", "node_without_volume",
+        fmt::format("The data directory of {} is in its container's writable layer, and a group "
+                    "takes only one such node. Restart it with a volume.",
+                    address));
+  }
   const auto is_outside = [](const json& node) { return node.at("joined") != true; };
   if (status.at("initialized") == true && absl::c_any_of(status.at("nodes"), is_outside)) {
     problems += MakeProblem("warning", "node_not_joined",

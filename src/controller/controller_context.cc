@@ -26,6 +26,9 @@ const placement::Topology& ControllerContext::GetTopology() {
   for (const placement::UnconfirmedNode& entry : placement::ListUnconfirmedNodes(membership)) {
     topology_->unconfirmed_nodes.insert(entry.node.peer.id);
   }
+  for (const NodeInfo& node : placement::ListNodesWithoutVolumes(membership)) {
+    topology_->unconfirmed_nodes.insert(node.peer.id);
+  }
   return *topology_;
 }
 

@@ -166,6 +166,7 @@ void ClusterView::MergeMessage(const wire::GossipMessage& message, NodeId sender
   for (const auto& entry : message.entries()) {
     if (ignores_routes && entry.key().starts_with(ToInteger(EntryKind::kGroupMembers))) continue;
     MergeEntry(entry.key(), FromWire(entry), sender);
+    if (entry.age_us() != 0) MergeModeAge(entry);
   }
   load_samples_.MergeSamples(message);
 }
@@ -176,6 +177,28 @@ void ClusterView::AddEntry(const std::string& key, wire::GossipMessage& message)
 
 void ClusterView::AddModeEntry(NodeId node, wire::GossipMessage& message) const {
   AddEntry(MakeKey(EntryKind::kNodeMode, node), message);
+}
+
+TimePoint ClusterView::GetModeChangeTime(NodeId node) const {
+  const auto time = mode_change_times_.find(node);
+  return time == mode_change_times_.end() ? TimePoint::min() : time->second;
+}
+
+void ClusterView::AddModeAges(wire::GossipMessage& message) const {
+  for (wire::GossipEntry& entry : *message.mutable_entries()) {
+    if (!entry.key().starts_with(ToInteger(EntryKind::kNodeMode))) continue;
+    const TimePoint time = mode_change_times_.at(ParseId<NodeId>(entry.key()));
+    entry.set_age_us((runtime_.Now() - time) / std::chrono::microseconds(1));
+  }
+}
+
+void ClusterView::MergeModeAge(const wire::GossipEntry& entry) {
+  constexpr std::uint64_t kMaxAgeUs = std::chrono::hours(24) / std::chrono::microseconds(1);
+  if (!entry.key().starts_with(ToInteger(EntryKind::kNodeMode))) return;
+  const auto time = mode_change_times_.find(ParseId<NodeId>(entry.key()));
+  if (time == mode_change_times_.end() || GetVersion(entry.key()) != entry.version()) return;
+  const Duration age = std::chrono::microseconds(std::min(entry.age_us(), kMaxAgeUs));
+  time->second = std::min(time->second, runtime_.Now() - age);
 }
 
 // A new event loop thus learns its mode together with the cluster id.
@@ -252,15 +275,16 @@ void ClusterView::MergeSetting(const std::string& name, const SettingEntry& entr
   MergeEntry(MakeKey(EntryKind::kSetting, name), {entry.version, entry.text});
 }
 
-void ClusterView::SetNodeMode(NodeId node, NodeMode mode) {
+void ClusterView::SetNodeMode(NodeId node, NodeMode mode, TimePoint request_time) {
   const std::string key = MakeKey(EntryKind::kNodeMode, node);
   if (GetVersion(key) >= kFinalModeVersion && mode <= GetNodeMode(node)) return;
-  // A final mode wins over any lower one that another node sets concurrently. The wall time orders
-  // the others, also after a change that this node has missed.
+  // A final mode wins over any lower one that another node sets concurrently. The wall time of the
+  // request orders the others, also against a change that this node has missed.
+  const WallTime wall_time = runtime_.GetWallTime() - (runtime_.Now() - request_time);
   const std::uint64_t min_version =
       mode >= NodeMode::kRemoved
           ? kFinalModeVersion + ToInteger(mode)
-          : std::max<std::int64_t>(0, runtime_.GetWallTime().time_since_epoch() / milliseconds(1));
+          : std::max<std::int64_t>(0, wall_time.time_since_epoch() / milliseconds(1));
   MergeEntry(key,
              {std::max(GetVersion(key) + 1, min_version), std::string(1, static_cast<char>(mode))});
 }
@@ -412,6 +436,7 @@ void ClusterView::MergeEntry(const std::string& key, const GossipValue& value, N
     case EntryKind::kNode:
       return ApplyNode(ParseId<NodeId>(key), value);
     case EntryKind::kNodeMode:
+      mode_change_times_[ParseId<NodeId>(key)] = runtime_.Now();
       return ApplyModeEntry(ParseId<NodeId>(key));
     case EntryKind::kGroupMembers:
     case EntryKind::kGroupLeader:
@@ -453,6 +478,8 @@ void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
   info.host = HostId{description.host()};
   changed |= UpdatePredecessors(description, info);
   info.supported_version = ClusterVersion{description.supported_cluster_version()};
+  changed |= std::exchange(info.has_ephemeral_directory, description.has_ephemeral_directory()) !=
+             description.has_ephemeral_directory();
   info.zone = description.zone();
   info.http_address = description.http_address();
   if (LeaseQuorum quorum = DecodeLeaseQuorum(description); quorum != info.lease_quorum) {
@@ -587,6 +614,7 @@ bool ClusterView::PublishOwnDescription() {
   description.set_address(self_.peer.address);
   description.set_host(ToInteger(self_.host));
   description.set_supported_cluster_version(ToInteger(self_.supported_version));
+  description.set_has_ephemeral_directory(self_.has_ephemeral_directory);
   description.set_zone(self_.zone);
   description.set_http_address(self_.http_address);
   description.set_lease_grant_count(self_.lease_quorum.grant_count);

@@ -45,6 +45,7 @@ class ClusterView {
   std::vector<NodeInfo> ListForgottenNodes() const;
   const std::deque<NodeId>& recent_dead_nodes() const { return recent_dead_nodes_; }
   NodeMode GetNodeMode(NodeId node) const;
+  TimePoint GetModeChangeTime(NodeId node) const;
   RemovalRecordEntry GetRemovalRecord() const;
 
   // Merges the cluster id and version, entries and load samples of `message`.
@@ -52,6 +53,8 @@ class ClusterView {
   // These add an entry only if there is one.
   void AddEntry(const std::string& key, wire::GossipMessage& message) const;
   void AddModeEntry(NodeId node, wire::GossipMessage& message) const;
+  // Sets `age_us` in the mode entries of `message`, which must be current.
+  void AddModeAges(wire::GossipMessage& message) const;
   // Adds the entry that describes `node`, and the mode of its host.
   void AddNodeEntry(NodeId node, wire::GossipMessage& message) const;
   // Adds the entries, including tombstones, of the nodes in the process at `address`.
@@ -66,7 +69,7 @@ class ClusterView {
   // Ignores a version that this node does not support.
   void AdoptClusterVersion(ClusterVersion version);
   void MergeSetting(const std::string& name, const SettingEntry& entry);
-  void SetNodeMode(NodeId node, NodeMode mode);
+  void SetNodeMode(NodeId node, NodeMode mode, TimePoint request_time);
   void SetRemovalRecord(const std::string& bytes);
   void SetLeaseQuorum(const LeaseQuorum& quorum);
   void SetGroup(const GroupRoute& route);
@@ -92,6 +95,7 @@ class ClusterView {
   void RestoreForgottenNode(NodeId node);
   std::optional<NodeMode> FindPublishedMode(NodeId node) const;
   void ApplyModeEntry(NodeId node);
+  void MergeModeAge(const wire::GossipEntry& entry);
   void UpdateNodeMode(NodeInfo& node);
   void ApplyGroup(GroupId group);
   // A route's entry has the addresses of its publication, and the node entries have current ones.
@@ -129,6 +133,7 @@ class ClusterView {
   // A one-hash Bloom filter of the nodes that may not be active, since every Raft message needs a
   // mode.
   std::bitset<1024> mode_filter_;
+  std::map<NodeId, TimePoint> mode_change_times_;  // One for each mode entry.
   std::deque<NodeId> recent_dead_nodes_;
   TimePoint removal_record_time_;
   // See wire::NodeDescription.

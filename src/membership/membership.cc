@@ -70,6 +70,7 @@ class GossipMembership final : public Membership {
     return view_.page_bounds();
   }
   NodeMode GetNodeMode(NodeId node) const override { return view_.GetNodeMode(node); }
+  TimePoint GetModeChangeTime(NodeId node) const override { return view_.GetModeChangeTime(node); }
   bool IsNodeSuspected(NodeId node) const override { return view_.suspects().contains(node); }
   std::vector<NodeInfo> ListForgottenNodes() const override { return view_.ListForgottenNodes(); }
   const std::deque<NodeId>& recent_dead_nodes() const override { return view_.recent_dead_nodes(); }
@@ -126,11 +127,17 @@ class GossipMembership final : public Membership {
   }
 
   void PublishNodeMode(NodeId node, NodeMode mode) override {
-    SaveNodeModes({node}, mode, nullptr);
+    PublishRequestedMode(node, mode, runtime_.Now());
+  }
+
+  void PublishRequestedMode(NodeId node, NodeMode mode, TimePoint request_time) override {
+    view_.SetNodeMode(node, mode, request_time);
+    gossiper_.SchedulePush();
+    SaveView(nullptr);
   }
 
   void SaveNodeModes(const std::set<NodeId>& nodes, NodeMode mode, Callback<Status> done) override {
-    for (const NodeId node : nodes) view_.SetNodeMode(node, mode);
+    for (const NodeId node : nodes) view_.SetNodeMode(node, mode, runtime_.Now());
     gossiper_.SchedulePush();
     SaveView(std::move(done));
   }

@@ -81,6 +81,8 @@ struct NodeInfo {
   std::vector<NodeId> predecessors;
   ClusterVersion supported_version = kLatestClusterVersion;  // By the program that it last ran.
   LeaseQuorum lease_quorum;
+  // Its data directory is in a container's writable layer, and is discarded with the container.
+  bool has_ephemeral_directory = false;
 };
 
 // Returns whether `node` is down and another node of `nodes` is up at its address, or another
@@ -132,6 +134,8 @@ class Membership {
   // Also answers for a node that is missing from nodes(). An event loop that is neither removed nor
   // dead has the mode of its host's first loop, and is removed if that one is dead.
   virtual NodeMode GetNodeMode(NodeId node) const = 0;
+  // Returns a time by which the mode of `node` had been set, even if only to the same value.
+  virtual TimePoint GetModeChangeTime(NodeId node) const = 0;
   // Whether `node` is down or has yet to refute a suspicion. Unlike NodeInfo::up, this is saved, so
   // it also holds in the first seconds after a start.
   virtual bool IsNodeSuspected(NodeId node) const = 0;
@@ -180,6 +184,8 @@ class Membership {
   // runs once the view is saved.
   virtual void MergeSettings(const SettingEntries& entries, Callback<Status> done) = 0;
   virtual void PublishNodeMode(NodeId node, NodeMode mode) = 0;
+  // Like PublishNodeMode, but yields to a change since `request_time` that this node has missed.
+  virtual void PublishRequestedMode(NodeId node, NodeMode mode, TimePoint request_time) = 0;
   // Like PublishNodeMode for each of `nodes`. `done` runs once the view is saved.
   virtual void SaveNodeModes(const std::set<NodeId>& nodes, NodeMode mode,
                              Callback<Status> done) = 0;

@@ -67,6 +67,7 @@ void ModeReplicator::HandleRequest(const Incoming& incoming) {
   for (const auto& [id, node] : view_.nodes()) {
     if (node.mode == NodeMode::kDraining) view_.AddModeEntry(id, reply);
   }
+  view_.AddModeAges(reply);
   save_view_(guard_.Wrap([this, token, reply](const Status& status) {
     if (!status.ok()) return transport_.ReplyError(token, status);
     transport_.Reply(token, reply, {});

@@ -26,6 +26,7 @@ struct NodeOptions {
   // With an earlier one, the node negotiates as that release does. The simulator runs one build,
   // and forms mixed clusters this way.
   ClusterVersion supported_version = kLatestClusterVersion;
+  bool has_ephemeral_directory = false;     // See NodeInfo.
   bool confirms_inventory_rebuild = false;  // See DataDirectory::Open.
   StorageOptions storage;
   GroupLimits group_limits;

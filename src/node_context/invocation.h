@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include <functional>
 #include <memory>
 
 #include "node_context/node_context.h"
@@ -30,6 +31,11 @@ struct Invocation {
   // kUnavailable, or kOutcomeUnknown if an earlier call permitted a change. A disconnection stops
   // only a command that has changed nothing yet.
   Status BeginMutation() {
+    // The caller may have lost power during the pause, which closes no connection.
+    if (!has_mutated && !IsAbandoned() && was_paused()) {
+      return {StatusCode::kUnavailable,
+              "the node was paused during the command; nothing was changed, so repeat it"};
+    }
     if (has_mutated ? context.runtime.Now() < deadline : !IsAbandoned()) {
       has_mutated = true;
       return Status::Ok();
@@ -50,6 +56,7 @@ struct Invocation {
   std::optional<WallTime> caller_time;
   TimePoint arrival_time;  // The earliest possible one.
   Caller caller;
+  std::function<bool()> was_paused;  // For several seconds, since `arrival_time`.
   bool has_mutated = false;
 };
 using InvocationPointer = std::shared_ptr<Invocation>;

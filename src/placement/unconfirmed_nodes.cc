@@ -43,4 +43,24 @@ std::vector<UnconfirmedNode> ListUnconfirmedNodes(const Membership& membership) 
   return unconfirmed_nodes;
 }
 
+std::vector<NodeInfo> ListNodesWithoutVolumes(const Membership& membership) {
+  // Together with one unconfirmed node, this many can form a group.
+  constexpr std::size_t kMinPersistentHostCount = 2;
+  // Compatibility with 0.7.0: its nodes do not report an ephemeral directory.
+  if (!membership.version_gate().IsEnabled(ClusterVersion::kRelease08)) return {};
+  std::set<HostId> persistent_hosts;
+  std::vector<NodeInfo> nodes;
+  for (const auto& [id, node] : membership.nodes()) {
+    if (node.mode >= NodeMode::kRemoved) continue;
+    if (node.has_ephemeral_directory) {
+      nodes.push_back(node);
+    } else if (node.mode == NodeMode::kActive &&
+               persistent_hosts.size() < kMinPersistentHostCount) {
+      persistent_hosts.insert(node.host);
+    }
+  }
+  if (persistent_hosts.size() < kMinPersistentHostCount) return {};
+  return nodes;
+}
+
 }  // namespace rpstore::placement

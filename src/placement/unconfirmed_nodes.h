@@ -18,4 +18,9 @@ struct UnconfirmedNode {
 // address, so while both are listed each is the other's predecessor.
 std::vector<UnconfirmedNode> ListUnconfirmedNodes(const Membership& membership);
 
+// Returns the nodes with an ephemeral data directory, if the cluster has at least two active hosts
+// with a persistent one, running or not. They have probably started without their volumes, and
+// are unconfirmed at any address.
+std::vector<NodeInfo> ListNodesWithoutVolumes(const Membership& membership);
+
 }  // namespace rpstore::placement

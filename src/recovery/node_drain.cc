@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include <optional>
 #include <set>
 #include <utility>
 
@@ -75,12 +76,22 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
   // Runs `done`, while this object exists, once `mode` is durable and no node that answered in
   // `cluster_` has a later change. Otherwise replies with an error.
   void PublishMode(const NodeSet& nodes, NodeMode mode, Task done) {
+    if (!std::exchange(has_read_modes_, true)) {
+      return membership_.ReplicateNodeModes(
+          nodes, ListResponsiveNodes(),
+          [self = shared_from_this(), nodes, mode,
+           done = std::move(done)](const auto& /*saving_hosts*/) mutable {
+            self->PublishMode(nodes, mode, std::move(done));
+          });
+    }
+    if (const Status status = CheckNoLaterChange(nodes, mode); !status.ok()) return Fail(status);
     if (const Status status = invocation_->BeginMutation(); !status.ok()) return Fail(status);
-    for (const NodeId node : nodes) membership_.PublishNodeMode(node, mode);
-    NodeSet recipients;
-    for (const auto& [id, report] : cluster_->reports) recipients.insert(id);
+    for (const NodeId node : nodes) {
+      membership_.PublishRequestedMode(node, mode, invocation_->arrival_time);
+    }
+    published_mode_ = mode;
     membership_.ReplicateNodeModes(
-        nodes, recipients,
+        nodes, ListResponsiveNodes(),
         [this, self = shared_from_this(), nodes, mode,
          done = std::move(done)](const std::set<HostId>& saving_hosts) mutable {
           const auto is_superseded = [&](NodeId node) {
@@ -99,6 +110,27 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
           const Status status = CheckModeIsInEffect(nodes, mode, saving_hosts);
           status.ok() ? done() : Fail(status);
         });
+  }
+
+  NodeSet ListResponsiveNodes() const {
+    NodeSet nodes;
+    for (const auto& [id, report] : cluster_->reports) nodes.insert(id);
+    return nodes;
+  }
+
+  // The caller may have died before another command changed the mode. If not, it repeats this one.
+  Status CheckNoLaterChange(const NodeSet& nodes, NodeMode mode) const {
+    for (const NodeId node : nodes) {
+      const NodeMode current = membership_.GetNodeMode(node);
+      if (current == mode || current == published_mode_ || current >= NodeMode::kRemoved ||
+          membership_.GetModeChangeTime(node) <= invocation_->arrival_time) {
+        continue;
+      }
+      return MakeStatus(StatusCode::kUnavailable,
+                        "another command has set the mode of node {} since this one arrived",
+                        FormatHexId(node));
+    }
+    return Status::Ok();
   }
 
   Status CheckModeIsInEffect(const NodeSet& nodes, NodeMode mode,
@@ -131,7 +163,10 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
   Membership& membership_ = invocation_->context.membership;
   const ClusterReportPointer cluster_;
   const NodeSet nodes_;
-  std::set<HostId> saving_hosts_;  // Of the last mode that was published.
+  bool has_read_modes_ =
+      false;  // Those of the other nodes, which may have changed since the report.
+  std::optional<NodeMode> published_mode_;  // The last one.
+  std::set<HostId> saving_hosts_;           // Of that mode.
 };
 
 }  // namespace

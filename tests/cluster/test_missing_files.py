@@ -107,6 +107,22 @@ def test_failed_start_with_more_threads_allows_the_previous_count(
     cluster.wait_until_healthy()
 
 
+def test_node_on_an_overlay_file_system_is_reported(cluster: Cluster, tmp_path: Path) -> None:
+    node = cluster.add_node()
+    node.kill()
+    for name in ("lower", "upper", "work"):
+        (tmp_path / name).mkdir()
+    node.wrapper = [
+        "unshare", "--map-root-user", "--mount", "sh", "-c",
+        'mount -t overlay -o "lowerdir=$0/lower,upperdir=$0/upper,workdir=$0/work" overlay "$1" && '
+        'shift && exec "$@"', str(tmp_path), str(node.data_directory)]
+    node.data_directory.mkdir(exist_ok=True)
+    node.start()
+    wait_until(lambda: cluster.get_status()["nodes_without_volumes"] == [node.address],
+               "status lists the node")
+    assert "Restart it with a volume" in cluster.run_command("status").stdout
+
+
 def test_second_replaced_disk_joins_after_the_command_that_status_names(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(server_options=["--threads", 2])

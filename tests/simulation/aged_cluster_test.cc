@@ -21,7 +21,12 @@ constexpr char kKey[] = "key";
 class AgedClusterTest : public testing::Test {
  protected:
   explicit AgedClusterTest(std::size_t node_count = 4, std::uint64_t seed = 1)
-      : cluster_({.seed = seed, .node_count = node_count, .settings = {{"replace-after", "5s"}}}) {}
+      : cluster_({.seed = seed,
+                  .node_count = node_count,
+                  .settings = {{"replace-after", "5s"}},
+                  .configure_node = [this](NodeOptions& options) {
+                    options.has_ephemeral_directory = starts_without_volume_;
+                  }}) {}
 
   void SetUp() override { StoreKeyInPermanentGroup(cluster_, cluster_.AddClient(), kKey); }
 
@@ -66,6 +71,7 @@ class AgedClusterTest : public testing::Test {
     EXPECT_EQ(client.Administer("verify").value()["ok"], true);
   }
 
+  bool starts_without_volume_ = false;
   SimCluster cluster_;
   SimulatedWorld& world_ = cluster_.world();
 };
@@ -156,19 +162,34 @@ TEST_F(AgedClusterTest, NodeCommandSavesARetirementThatGossipHasNotSpread) {
 }
 
 // A container that restarts without its volume is a new node at a new address.
-TEST_F(AgedClusterTest, VolumesThatReturnInPlaceOfEmptyNodesAtNewAddressesLoseNoWrite) {
-  const NodeIndexes volumes = cluster_.FindReplicaNodes(kKey);
-  NodeIndexes empty_nodes;
-  for (const std::size_t node : volumes) {
-    empty_nodes.push_back(cluster_.AddNode());
-    cluster_.machine(node).Crash();
-    world_.RunFor(40s);
+class ReturningVolumesTest : public AgedClusterTest {
+ protected:
+  // Returns the value that the volumes serve in place of the empty nodes, which stored "new".
+  Result<std::string> ReplaceAndRestoreVolumes(bool uses_writable_layer) {
+    NodeIndexes empty_nodes;
+    starts_without_volume_ = uses_writable_layer;
+    for (const std::size_t node : cluster_.FindReplicaNodes(kKey)) {
+      empty_nodes.push_back(cluster_.AddNode());
+      cluster_.machine(node).Crash();
+      world_.RunFor(40s);
+    }
+    EXPECT_TRUE(AddClient().Put(kKey, "new").ok());
+    const std::string problems = AddClient().Administer("status").value()["problems"].dump();
+    EXPECT_EQ(problems.find("node_without_volume") != std::string::npos, uses_writable_layer);
+    for (const std::size_t node : empty_nodes) cluster_.DestroyNode(node);
+    starts_without_volume_ = false;
+    EXPECT_TRUE(cluster_.HealAll().ok());
+    world_.RunFor(20s);
+    return AddClient().Get(kKey);
   }
-  ASSERT_TRUE(AddClient().Put(kKey, "new").ok());
-  for (const std::size_t node : empty_nodes) cluster_.DestroyNode(node);
-  ASSERT_TRUE(cluster_.HealAll().ok());
-  world_.RunFor(20s);
-  const Result<std::string> value = AddClient().Get(kKey);
+};
+
+TEST_F(ReturningVolumesTest, NodesInWritableLayersLoseNoWrite) {
+  EXPECT_EQ(ReplaceAndRestoreVolumes(/*uses_writable_layer=*/true), "new");
+}
+
+TEST_F(ReturningVolumesTest, NodesOnOtherEmptyVolumesLoseNoWrite) {
+  const Result<std::string> value = ReplaceAndRestoreVolumes(/*uses_writable_layer=*/false);
   ASSERT_TRUE(value ? *value == "new" : value.error().code() == StatusCode::kUnavailable);
   EXPECT_KNOWN_BUG("empty-nodes-at-new-addresses-lose-writes", value.has_value());
 }

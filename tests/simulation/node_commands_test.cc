@@ -250,6 +250,59 @@ TEST_F(NodeCommandsTest, InterruptedDrainDoesNotOverrideALaterCancellation) {
   EXPECT_EQ(GetOwnMode(4), NodeMode::kActive);
 }
 
+// The parameter is a command for node 4. Its caller loses power, and its node, whose clock is
+// ahead, is paused while node 1 cancels the drain.
+class DelayedCommandTest : public NodeCommandsTest,
+                           public testing::WithParamInterface<const char*> {
+ protected:
+  void SetUp() override {
+    StartCluster(5);
+    ASSERT_TRUE(RepeatUntilDone(0, "node-drain", NameNodes({4})));
+    cluster_->machine(0).JumpWallClock(1h);
+  }
+
+  // Pauses node 0 while it waits for the reply of node 3 to `awaited_type`.
+  void PauseCommandAndCancel(MessageType awaited_type, Duration further_pause) {
+    bool is_waiting = false;
+    world().network().SetFrameFilter([&](auto& from, auto& to, const Slice& bytes) {
+      const MessageType type = DecodeFrame(bytes)->header.type;
+      const bool is_awaited =
+          type == awaited_type && &from == &cluster_->machine(0) && &to == &cluster_->machine(3);
+      is_waiting |= is_awaited;
+      return FrameFault{.drop = is_awaited || type == MessageType::kGossip};
+    });
+    GetClient(0).core().Administer(GetParam(), NameNodes({4}).dump(), [](const auto&) {});
+    EXPECT_TRUE(world().RunUntil([&] { return is_waiting; }));
+    world().RunFor(100ms);
+    cluster_->machine(0).Pause();
+    GetClient(0).machine().CutPower();
+    EXPECT_THAT(RunCommand(1, "node-drain", NameNodes({4}, {{"cancel", true}})),
+                HasSubstr("\"done\":true"));
+    world().RunFor(further_pause);
+    cluster_->machine(0).Resume();
+    world().RunFor(4s);
+    world().network().SetFrameFilter(nullptr);
+    world().RunFor(20s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(DrainAndRemoval, DelayedCommandTest,
+                         testing::Values("node-drain", "node-remove"));
+
+TEST_P(DelayedCommandTest, YieldsToACancellationDuringItsSurvey) {
+  PauseCommandAndCancel(MessageType::kNodeReport, 0s);
+  EXPECT_EQ(GetOwnMode(4), NodeMode::kActive);
+}
+
+TEST_P(DelayedCommandTest, YieldsToACancellationDuringALongPause) {
+  PauseCommandAndCancel(MessageType::kSaveNodeModes, 3s);
+  EXPECT_EQ(GetOwnMode(4), NodeMode::kActive);
+}
+
+TEST_P(DelayedCommandTest, YieldsToACancellationAfterItsLastRead) {
+  PauseCommandAndCancel(MessageType::kSaveNodeModes, 0s);
+  EXPECT_KNOWN_BUG("interrupted-command-acts-later", GetOwnMode(4) == NodeMode::kActive);
+}
+
 TEST_F(NodeCommandsTest, DelayedDrainOfACallerThatLostPowerDoesNotOverrideACancellation) {
   StartCluster(5);
   cluster_->machine(3).Pause();  // The survey waits for it.
@@ -262,7 +315,26 @@ TEST_F(NodeCommandsTest, DelayedDrainOfACallerThatLostPowerDoesNotOverrideACance
               HasSubstr("\"done\":true"));
   cluster_->machine(0).Resume();
   world().RunFor(20s);
-  EXPECT_KNOWN_BUG("interrupted-command-acts-later", GetOwnMode(4) != NodeMode::kDraining);
+  EXPECT_EQ(GetOwnMode(4), NodeMode::kActive);
+}
+
+TEST_F(NodeCommandsTest, PausedRemovalDoesNotDeclareANodeDeadThatHasReturned) {
+  StartCluster(6);
+  cluster_->machine(5).Crash();
+  world().RunFor(20s);
+  cluster_->machine(3).Pause();  // The survey waits for it.
+  GetClient(0).core().Administer("node-remove", NameNodes({5}, {{"dead", true}}).dump(),
+                                 [](const auto&) {});
+  world().RunFor(100ms);
+  cluster_->machine(0).Pause();
+  cluster_->machine(3).Resume();
+  GetClient(0).machine().CutPower();
+  world().RunFor(4s);
+  ASSERT_TRUE(cluster_->StartNode(5).ok());
+  world().RunFor(1s);
+  cluster_->machine(0).Resume();
+  world().RunFor(20s);
+  EXPECT_EQ(GetContext(0).membership.GetNodeMode(cluster_->node_id(5)), NodeMode::kActive);
 }
 
 TEST_F(NodeCommandsTest, AddressDoesNotNameANodeThatJoinsDuringTheSurvey) {

@@ -1,12 +1,15 @@
 // Runs one node on each event loop. The nodes share a port and a host id, and nothing else.
 
+#include <linux/magic.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <cstdlib>
+#include <filesystem>
 #include <thread>
 #include <utility>
 
@@ -80,6 +83,16 @@ void SaveClusterId(const std::string& path, ClusterId cluster_id) {
   if (!status.ok()) spdlog::warn("cannot write --cluster-id-file: {}", status.message());
 }
 
+// A container's writable layer is an overlay file system, and its volumes are not. `path` need not
+// exist.
+bool IsOnOverlayFileSystem(const std::filesystem::path& path) {
+  struct statfs information {};
+  if (statfs(path.empty() ? "." : path.c_str(), &information) == 0) {
+    return information.f_type == OVERLAYFS_SUPER_MAGIC;
+  }
+  return path.has_relative_path() && IsOnOverlayFileSystem(path.parent_path());
+}
+
 NodeOptions MakeNodeOptions(const ServerFlags& flags, std::size_t index, HostId host) {
   const std::string suffix = index == 0 ? "" : fmt::format("/{}", index);
   NodeOptions options{.data_directory = GetLoopDirectory(flags, index),
@@ -93,6 +106,7 @@ NodeOptions MakeNodeOptions(const ServerFlags& flags, std::size_t index, HostId 
                       .host = host};
   if (index > 0) options.join_addresses.push_back(flags.advertise_address);
   options.uses_membership_lease = !flags.no_membership_lease;
+  options.has_ephemeral_directory = IsOnOverlayFileSystem(flags.data_directory);
   options.confirms_inventory_rebuild = flags.rebuild_inventory;
   options.SetBufferMemory(flags.buffer_memory.bytes / flags.thread_count);
   options.is_memory_short = [limit_bytes = flags.memory_limit.bytes] {
