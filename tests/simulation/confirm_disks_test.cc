@@ -125,7 +125,8 @@ TEST(ForgottenConfirmationsTest, CommandOnALaterDayOutranksThem) {
   const auto reboot_without = [&](std::size_t absent_node) {
     for (const std::size_t node : {0, 1, 2}) cluster.machine(node).CutPower();
     for (const std::size_t node : {0, 1, 2}) {
-      if (node != absent_node) EXPECT_TRUE(cluster.StartNode(node).ok());
+      if (node == absent_node) continue;
+      EXPECT_TRUE(cluster.StartNode(node).ok());
     }
     cluster.world().RunFor(5s);
   };
