@@ -76,17 +76,45 @@ void ClusterView::AddFencedNode(NodeId node) {
 }
 
 // The image takes precedence over the pages, so its outdated entries are replaced.
-void ClusterView::InsertPage(wire::PackedPage page) {
-  if (is_transient_ || !IsValidPage(page)) return;
+bool ClusterView::InsertPage(wire::PackedPage page) {
+  if (is_transient_ || !IsValidPage(page)) return false;
   const KeyRange range = FromWire(page.range());
-  if (image_.FindFirst(range.low, range.high, /*reverse=*/false) != nullptr) {
-    for (const BucketDescriptor& entry : UnpackPage(page, range)) {
-      if (image_.FindFirst(entry.range.low, entry.range.high, /*reverse=*/false) != nullptr) {
-        image_.Insert(entry);
-      }
+  const auto is_in_image = [this](const KeyRange& keys) {
+    return image_.FindFirst(keys.low, keys.high, /*reverse=*/false) != nullptr;
+  };
+  const PackedIndex::PageRange replaced = packed_index_.FindPages(range);
+  bool has_move = false;
+  if (replaced.begin() != replaced.end() || is_in_image(range)) {
+    const std::vector<BucketDescriptor> entries = UnpackPage(page, range);
+    for (const auto& [high, previous] : replaced) has_move |= EraseMovedEntries(previous, entries);
+    for (const BucketDescriptor& entry : entries) {
+      if (is_in_image(entry.range)) image_.Insert(entry);
     }
   }
   packed_index_.InsertPage(std::move(page));
+  return has_move;
+}
+
+// The epoch of a joined entry is too low to replace them.
+bool ClusterView::EraseMovedEntries(const wire::PackedPage& previous,
+                                    std::span<const BucketDescriptor> entries) {
+  bool has_move = false;
+  for (const BucketDescriptor& former : UnpackPage(previous, KeyRange::All())) {
+    for (const BucketDescriptor& entry : entries) {
+      if (entry.group == former.group || !entry.slots.Overlaps(former.slots) ||
+          !entry.range.Overlaps(former.range)) {
+        continue;
+      }
+      has_move = true;
+      const KeyRange moved = entry.range.Intersect(former.range);
+      const SlotMask slots = entry.slots & former.slots;
+      for (const BucketDescriptor& known : image_.List(moved, SIZE_MAX, false, slots)) {
+        if (known.group == former.group)
+          image_.Erase(known.range.Intersect(moved), known.slots & slots);
+      }
+    }
+  }
+  return has_move;
 }
 
 void ClusterView::UnpackEntries(const KeyRange& range, bool reverse, SlotMask slots) {
@@ -105,6 +133,13 @@ void ClusterView::InvalidateOwner(const KeyRegion& region, const OwnerHint& stal
     return entry.group == stale_owner.group && entry.epoch <= stale_owner.max_epoch &&
            entry.slots.Overlaps(region.slots);
   };
+  // An entry may join thousands of buckets, so none is erased if the reply has corrected `region`.
+  if (const BucketDescriptor* known = image_.FindFirst(region.range.low, region.range.high,
+                                                       /*reverse=*/false, region.slots);
+      known != nullptr && !is_stale(*known) && known->range.Covers(region.range) &&
+      known->slots.Covers(region.slots)) {
+    return;
+  }
   packed_index_.EraseEntries(region.range, is_stale);
   for (const BucketDescriptor& entry : image_.List(region.range, kMaxInvalidatedEntries)) {
     if (is_stale(entry)) {

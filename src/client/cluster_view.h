@@ -41,7 +41,8 @@ class ClusterView {
   // If all learned contacts have been unreachable, replaces them with the known nodes that have
   // not been, and then with those that failed longest ago.
   void ReplaceUnreachableContacts();
-  void InsertPage(wire::PackedPage page);
+  // Returns whether `page` names another owner of some key than the page that it replaces.
+  bool InsertPage(wire::PackedPage page);
   void InsertBucket(const BucketDescriptor& bucket) {
     if (!is_transient_) image_.Insert(bucket);
   }
@@ -83,6 +84,10 @@ class ClusterView {
   std::uint64_t route_change_count() const { return route_change_count_; }
 
  private:
+  // Erases the image's entries that agree with `previous` where the `entries` of a newer page do
+  // not. Returns whether the two pages disagree.
+  bool EraseMovedEntries(const wire::PackedPage& previous,
+                         std::span<const BucketDescriptor> entries);
   void RecordFormerContact(const Peer& contact);
   bool IsUnconfirmedSeed(const Peer& peer) const;
   // The node with the lowest penalty is chosen.

@@ -24,6 +24,7 @@ Locator::Locator(Runtime& runtime, Transport& transport, Membership& membership,
     : context_{runtime, transport, membership, buckets},
       broadcast_(context_, metrics),
       section_cache_(context_, page_store_, metrics),
+      summary_cache_(context_, metrics),
       lookups_(GetIndexLookupCounter(metrics)),
       entry_count_(
           metrics.GetGauge("index_entries", "Descriptors in the index pages on this node.")),
@@ -181,6 +182,7 @@ void Locator::OnBucketEvent(const BucketEvent& event) {
   recent_handoffs_.RecordEvent(event);
   siblings_.RecordEvent(event);
   if (IsIndexEnabled()) publisher_.PublishEvent(event);
+  summary_store_.ReportEvent(event);
 }
 
 void Locator::OnPublication(const Incoming& incoming) {
@@ -205,6 +207,8 @@ void Locator::OnPublication(const Incoming& incoming) {
 void Locator::RunMaintenance() {
   recent_handoffs_.StartPeriod();
   section_cache_.EvictUnusedPages();
+  summary_cache_.EvictUnusedCopies();
+  summary_store_.StartPeriod();
   if (!IsIndexEnabled()) return;
   const std::vector<KeyRange> changed_ranges = context_.pages.TakeChangedRanges();
   page_store_.StartPeriod(changed_ranges);

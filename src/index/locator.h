@@ -12,6 +12,8 @@
 #include "index/routing_target.h"
 #include "index/section_cache.h"
 #include "index/sibling_directory.h"
+#include "index/summary_cache.h"
+#include "index/summary_store.h"
 
 namespace rpstore {
 
@@ -73,6 +75,8 @@ class Locator {
   OwnerBroadcast broadcast_;
   RefillLimiter refill_limiter_;
   SectionCache section_cache_;
+  SummaryStore summary_store_{context_};
+  SummaryCache summary_cache_;
   RouteTableService route_table_{context_.runtime, context_.transport, context_.membership};
   RecentHandoffs recent_handoffs_{context_};
   SiblingDirectory siblings_{context_};

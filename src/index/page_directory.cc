@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t kTargetCopyCount = 512;  // Of all pages together.
 constexpr std::size_t kMaxHolderCount = 32;
 constexpr std::size_t kMinNodesPerHolder = 8;
+constexpr std::uint64_t kMeanPagesPerSummary = 512;
+constexpr std::size_t kMinPageCountForSummaries = 32;
 
 }  // namespace
 
@@ -39,6 +41,12 @@ std::vector<KeyRange> ListChangedPages(std::span<const std::string> previous_bou
   return ranges;
 }
 
+bool HasSummaries(const Membership& membership) {
+  return membership.settings().addressing == Addressing::kIndex &&
+         membership.version_gate().IsEnabled(ClusterVersion::kRelease08) &&
+         membership.page_bounds().size() >= kMinPageCountForSummaries;
+}
+
 KeyRange PageDirectory::FindPage(const KeyRange& range, bool reverse) const {
   const auto& bounds = membership_.page_bounds();
   const auto next = reverse ? bounds.lower_bound(range.high) : bounds.upper_bound(range.low);
@@ -57,6 +65,26 @@ std::vector<KeyRange> PageDirectory::ListPages(KeyRange range, std::size_t max_c
     }
   }
   return pages;
+}
+
+// A bound's own hash decides whether it starts a summary, so a page split moves no other summary.
+const std::vector<KeyRange>& PageDirectory::GetSummaries() {
+  if (!summaries_.empty()) return summaries_;
+  summaries_ = {KeyRange::All()};
+  for (const std::string& bound : membership_.page_bounds()) {
+    if (bound.empty() || ComputeChecksum(bound) % kMeanPagesPerSummary != 0) continue;
+    summaries_.push_back({bound, std::exchange(summaries_.back().high, bound)});
+  }
+  return summaries_;
+}
+
+const KeyRange& PageDirectory::FindSummary(std::string_view key) {
+  return *std::prev(std::ranges::upper_bound(GetSummaries(), key, std::less(), &KeyRange::low));
+}
+
+std::span<const NodeId> PageDirectory::GetSummaryHolders(const KeyRange& summary) {
+  const std::span holders(GetHolders(summary));
+  return holders.first(std::min(holders.size(), kMinHolderCount));
 }
 
 // Powers of two keep the count from changing with every page or node.
@@ -81,6 +109,7 @@ void PageDirectory::ClearCache() {
 
 void PageDirectory::TrimCache() {
   have_bounds_changed_ = true;
+  summaries_.clear();
   if (cached_holder_count_ != GetHolderCount() ||
       holders_.size() > 2 * membership_.page_bounds().size()) {
     ClearCache();

@@ -24,6 +24,9 @@ std::map<std::string, Value> ExtractPages(std::map<std::string, Value>& pages,
   return extracted;
 }
 
+// Returns whether the nodes hold summaries of the index. A small one is only about one section.
+bool HasSummaries(const Membership& membership);
+
 // Maps keys to index pages, and pages to the nodes that hold them. Both follow from gossip alone:
 // the bounds are gossiped, and the holders are chosen by rendezvous hashing over the live nodes.
 class PageDirectory {
@@ -37,6 +40,12 @@ class PageDirectory {
   // Returns the first (last, if `reverse`) `max_count` pages that overlap `range`, in scan order.
   std::vector<KeyRange> ListPages(KeyRange range, std::size_t max_count = SIZE_MAX,
                                   bool reverse = false) const;
+
+  // Returns the ranges of the summaries, in ascending order. Each has some hundred whole pages.
+  const std::vector<KeyRange>& GetSummaries();
+  const KeyRange& FindSummary(std::string_view key);
+  // Returns the nodes that hold `summary`, which are at most kMinHolderCount.
+  std::span<const NodeId> GetSummaryHolders(const KeyRange& summary);
 
   // Returns the number of holders per page. It is higher while a large cluster has few pages, so
   // that no node serves more than a few percent of the look-ups.
@@ -58,6 +67,7 @@ class PageDirectory {
  private:
   const Membership& membership_;
   std::map<std::string, std::vector<NodeId>> holders_;  // By the page's low bound.
+  std::vector<KeyRange> summaries_;                     // Empty after the bounds have changed.
   std::size_t cached_holder_count_ = 0;
   std::vector<std::string> previous_bounds_;  // At the last call of TakeChangedRanges.
   bool have_bounds_changed_ = true;

@@ -26,6 +26,7 @@ class RouteTableBuilder {
     if (membership.settings().addressing != Addressing::kIndex) return;
     AddSections();
     AddSectionServers();
+    table_.set_has_summaries(HasSummaries(membership));
   }
 
   const wire::RouteTable& table() const { return table_; }

@@ -18,6 +18,11 @@ constexpr std::size_t kMaxPendingReplies = 1024;
 
 }  // namespace
 
+prometheus::Counter& GetSentIndexBytesCounter(Metrics& metrics) {
+  return metrics.GetCounter("index_section_sent_bytes_total",
+                            "Bytes of packed index pages and moves sent to clients.");
+}
+
 struct SectionCache::PendingReply {
   ReplyToken token;
   KeyRange range;
@@ -29,10 +34,7 @@ struct SectionCache::PendingReply {
 };
 
 SectionCache::SectionCache(IndexContext& context, const PageStore& store, Metrics& metrics)
-    : context_(context),
-      store_(store),
-      sent_bytes_(metrics.GetCounter("index_section_sent_bytes_total",
-                                     "Bytes of packed index pages and moves sent to clients.")) {
+    : context_(context), store_(store), sent_bytes_(GetSentIndexBytesCounter(metrics)) {
   for (const MessageType type : {MessageType::kFetchSection, MessageType::kFetchPackedPage}) {
     context.transport.SetHandler(type, [this, type](const Incoming& incoming) {
       wire::SectionRequest request;
@@ -50,9 +52,7 @@ SectionCache::SectionCache(IndexContext& context, const PageStore& store, Metric
 }
 
 void SectionCache::EraseHistory(std::vector<BucketDescriptor>& entries) const {
-  // A cutoff in whole hours rarely changes a page's digest.
-  const Timestamp cutoff =
-      std::chrono::floor<std::chrono::hours>(context_.runtime.GetWallTime() - kMinHistoryAge);
+  const Timestamp cutoff = GetHistoryCutoff(context_.runtime.GetWallTime());
   std::erase_if(entries, [cutoff](const auto& entry) { return EndsBefore(entry.range, cutoff); });
 }
 

@@ -10,6 +10,8 @@
 
 namespace rpstore {
 
+prometheus::Counter& GetSentIndexBytesCounter(Metrics& metrics);
+
 // Serves many index pages in one reply, from a bounded cache of their packed forms. A page is
 // fetched from its holders on demand, at most once in two seconds however many clients ask.
 // A client that has the pages gets only the buckets that have moved since.

@@ -9,8 +9,9 @@ namespace rpstore {
 void PackedIndex::InsertPage(wire::PackedPage page) {
   if (!IsValidPage(page) || page.groups().empty()) return;
   KeyRange range = FromWire(page.range());
-  for (auto [old_page, end] = FindPages(range); old_page != end;) old_page = RemovePage(old_page);
+  ErasePages(range);
   entry_count_ += page.groups_size();
+  encoded_bytes_ += page.ByteSizeLong();
   PageMap::const_iterator evicted =
       std::next(pages_.emplace(std::move(range.high), std::move(page)).first);
   while (entry_count_ > max_entries_) {
@@ -33,9 +34,8 @@ void PackedIndex::EraseEntries(const KeyRange& range,
   for (wire::PackedPage& page : changed_pages) InsertPage(std::move(page));
 }
 
-void PackedIndex::Clear() {
-  pages_.clear();
-  entry_count_ = 0;
+void PackedIndex::ErasePages(const KeyRange& range) {
+  for (auto [page, end] = FindPages(range); page != end;) page = RemovePage(page);
 }
 
 PackedOwner PackedIndex::FindOwner(std::string_view key) const {
@@ -59,8 +59,7 @@ std::vector<std::uint64_t> PackedIndex::ListDigests(const KeyRange& range) const
   return digests;
 }
 
-auto PackedIndex::FindPages(const KeyRange& range) const
-    -> std::pair<PageMap::const_iterator, PageMap::const_iterator> {
+PackedIndex::PageRange PackedIndex::FindPages(const KeyRange& range) const {
   if (range.empty()) return {pages_.end(), pages_.end()};
   auto end = pages_.lower_bound(range.high);
   if (end != pages_.end() && end->second.range().low() < range.high) ++end;
@@ -69,6 +68,7 @@ auto PackedIndex::FindPages(const KeyRange& range) const
 
 PackedIndex::PageMap::const_iterator PackedIndex::RemovePage(PageMap::const_iterator page) {
   entry_count_ -= page->second.groups_size();
+  encoded_bytes_ -= page->second.ByteSizeLong();
   return pages_.erase(page);
 }
 

@@ -64,7 +64,8 @@ std::vector<BucketDescriptor> TileRange(const KeyRange& range,
 
 }  // namespace
 
-wire::PackedPage PackPage(const KeyRange& range, std::span<const BucketDescriptor> descriptors) {
+wire::PackedPage PackPage(const KeyRange& range, std::span<const BucketDescriptor> descriptors,
+                          Joining joining) {
   const std::vector<BucketDescriptor> tiles = TileRange(range, descriptors);
   const bool has_siblings =
       absl::c_any_of(tiles, [](const BucketDescriptor& tile) { return !tile.slots.IsAll(); });
@@ -72,8 +73,10 @@ wire::PackedPage PackPage(const KeyRange& range, std::span<const BucketDescripto
   ToWire(range, *page.mutable_range());
   const BucketDescriptor* previous = nullptr;
   for (const BucketDescriptor& tile : tiles) {
-    if (previous != nullptr && previous->group == tile.group && previous->epoch == tile.epoch &&
-        previous->slots == tile.slots) {
+    if (previous != nullptr && previous->group == tile.group && previous->slots == tile.slots &&
+        (joining == Joining::kByOwner || previous->epoch == tile.epoch)) {
+      std::uint64_t& epoch = *page.mutable_epochs()->rbegin();
+      epoch = std::min(epoch, ToInteger(tile.epoch));
       continue;
     }
     const std::string& key = tile.range.low;

@@ -6,6 +6,7 @@
 
 #include "protocol/directory.pb.h"
 #include "routing/descriptor.h"
+#include "rpstore/key_codec.h"
 
 namespace rpstore {
 
@@ -18,9 +19,21 @@ struct PackedOwner {
   SlotMask slots;
 };
 
-// Encodes the parts within `range` of the disjoint `descriptors`. Neighbors with the same group,
-// epoch and slots are joined.
-wire::PackedPage PackPage(const KeyRange& range, std::span<const BucketDescriptor> descriptors);
+// Which neighbors with the same group and slots become one entry.
+enum class Joining : std::uint8_t {
+  kByEpoch,  // Those with equal epochs.
+  kByOwner,  // All. The entry gets their lowest epoch, so that it hides no newer descriptor.
+};
+
+// Returns the time before which packed pages for writers omit buckets. It is in whole hours, so it
+// rarely changes a page's digest.
+inline Timestamp GetHistoryCutoff(std::chrono::system_clock::time_point now) {
+  return std::chrono::floor<std::chrono::hours>(now - kMinHistoryAge);
+}
+
+// Encodes the parts within `range` of the disjoint `descriptors`.
+wire::PackedPage PackPage(const KeyRange& range, std::span<const BucketDescriptor> descriptors,
+                          Joining joining = Joining::kByEpoch);
 // Returns whether the sizes of the fields of `page` agree, which the functions below require.
 bool IsValidPage(const wire::PackedPage& page);
 

@@ -79,17 +79,13 @@ def test_new_writer_fetches_few_index_bytes(rpstore, start_cluster):
     cluster = start_cluster(http=True, init_options=INIT_OPTIONS)
     create_many_buckets(rpstore, cluster, ROUTES)
     # Right after the splits, the index that a node serves may still be small.
-    for _ in range(20):
+    for _ in range(8):
         with rpstore.Client(cluster.seeds, timeout=60) as client:
             for route in ROUTES[::1000]:
                 insert_at_tail(rpstore, client, route)
             time.sleep(1)  # The fetches that the inserts began may still be running.
-            wire_bytes = client.get_stats()["wire_bytes"]
-        if wire_bytes >= 30_000:
-            break
-    # The descriptors of 20 buckets have about 3 KB.
-    with known_bug("new-writer-downloads-index"):
-        assert wire_bytes < 30_000
+            # The descriptors of 20 buckets have about 3 KB.
+            assert client.get_stats()["wire_bytes"] < 30_000
 
 
 def test_slow_round_trips_cause_no_additional_forwards(rpstore, start_cluster):

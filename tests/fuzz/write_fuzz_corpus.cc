@@ -11,6 +11,7 @@
 #include "format/byte_coding.h"
 #include "format/commit_time_column.h"
 #include "protocol/frame.h"
+#include "routing/packed_page.h"
 #include "storage/bloom_filter.h"
 #include "storage/table/table_index.h"
 #include "storage/wal/wal_batch.h"
@@ -75,6 +76,16 @@ void AddFrame(Corpus& corpus) {
   corpus.emplace("frame", frame + attachment);
 }
 
+void AddSummaryChunks(Corpus& corpus) {
+  const std::vector<BucketDescriptor> buckets{{{"A", "C"}, Epoch{2}, GroupId{1}},
+                                              {{"C", "Cd"}, Epoch{3}, GroupId{1}},
+                                              {{"Cd", "x"}, Epoch{4}, GroupId{2}, SlotMask(5)}};
+  wire::SummaryReply reply;
+  for (const KeyRange& range : {KeyRange{"A", "z"}, KeyRange{"Ca", "E"}})
+    reply.add_chunks(PackPage(range, buckets).SerializeAsString());
+  corpus.emplace("summary", reply.SerializeAsString());
+}
+
 void AddWalBatch(Corpus& corpus) {
   const WalRecord record{{GroupId{1}, 0}, {Slice("payload")}};
   const WalBatch batch{Incarnation{1}, 2, {{GroupId{1}, 2}}, {record, record}};
@@ -101,6 +112,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   rpstore::AddCgroupFiles(corpus);
   rpstore::AddFrame(corpus);
   rpstore::AddQueries(corpus);
+  rpstore::AddSummaryChunks(corpus);
   rpstore::AddWalBatch(corpus);
   corpus.emplace("backup_chain", "00000002-3-of-16-00000000000000ab-5-0000000c-00000002-6.rprun");
   // A chunk with one BackupRemoval: [a, z), with lost and erased slots.

@@ -5,6 +5,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/checksum.h"
+#include "index/page_directory.h"
 #include "protocol/frame.h"
 #include "rpstore/key_codec.h"
 #include "simulation/harness/scenario_steps.h"
@@ -15,8 +17,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The parameter is the minimum number of buckets.
-class ColdClientTest : public testing::TestWithParam<int> {
+struct ColdCluster {
+  int min_bucket_count = 0;
+  bool is_finalized = true;  // If not, clients fetch sections instead of summaries.
+};
+
+void PrintTo(const ColdCluster& cluster, std::ostream* output) {
+  *output << cluster.min_bucket_count << (cluster.is_finalized ? "" : "_previous_version");
+}
+
+class ColdClientTest : public testing::TestWithParam<ColdCluster> {
  protected:
   static constexpr std::chrono::seconds kHistorySpan = 36h;
   static constexpr int kBucketsPerRoute = 20;
@@ -27,7 +37,8 @@ class ColdClientTest : public testing::TestWithParam<int> {
     ASSERT_TRUE(cluster_.Initialize().ok());
     world_.RunFor(10s);
     SimClient& loader = cluster_.AddClient();
-    for (int count = 0; CountBuckets() < std::min(GetParam(), kMaxFilledBuckets);) {
+    for (int count = 0;
+         CountBuckets() < std::min(GetParam().min_bucket_count, kMaxFilledBuckets);) {
       std::vector<Mutation> batch(std::clamp(count / 8, 4, 1000));
       for (Mutation& mutation : batch) {
         mutation = {.key = DrawKey(kHistorySpan), .value = std::string(1400, 'v')};
@@ -37,7 +48,7 @@ class ColdClientTest : public testing::TestWithParam<int> {
         ASSERT_TRUE(status.ok()) << status.ToString();
       world_.RunFor(200ms);
     }
-    while (CountBuckets() < GetParam()) {
+    while (CountBuckets() < GetParam().min_bucket_count) {
       std::vector<Mutation> batch(2000);
       for (Mutation& mutation : batch) {
         mutation = {.key = DrawKey(kHistorySpan), .value = std::string(1400, 'v')};
@@ -50,13 +61,14 @@ class ColdClientTest : public testing::TestWithParam<int> {
       world_.RunFor(100ms);
     }
     world_.RunFor(15s);
+    ASSERT_EQ(HasSummaries(cluster_.node(0)->context().membership), GetParam().is_finalized);
   }
 
   std::string DrawKey(std::chrono::seconds max_age) {
     const Timestamp now =
         std::chrono::floor<std::chrono::seconds>(cluster_.machine(0).GetWallTime());
     const std::string route =
-        fmt::format("R{}", world_.random()() % (GetParam() / kBucketsPerRoute));
+        fmt::format("R{}", world_.random()() % (GetParam().min_bucket_count / kBucketsPerRoute));
     const std::chrono::seconds age(world_.random()() % max_age.count());
     return EncodeKey(route, now - age, std::to_string(++key_count_)).value();
   }
@@ -72,6 +84,27 @@ class ColdClientTest : public testing::TestWithParam<int> {
     return forwarded_count;
   }
 
+  // Returns how many of the gets of history were forwarded.
+  std::uint64_t GetRecords(SimClient& reader, int count) {
+    std::uint64_t forwarded_count = 0;
+    for (int index = 0; index < count; ++index) {
+      const std::uint64_t previous_forwards = reader.core().GetStats().forwards;
+      EXPECT_EQ(reader.Get(DrawKey(kHistorySpan)).error().code(), StatusCode::kNotFound);
+      forwarded_count += reader.core().GetStats().forwards > previous_forwards ? 1 : 0;
+      world_.RunFor(5ms);
+    }
+    return forwarded_count;
+  }
+
+  // Moves the bucket of `key` to a group that shares no member with its owner.
+  std::string MoveBucket(const std::string& key) {
+    const GroupRoute owner = cluster_.FindLeader(key)->replica().GetRoute();
+    const auto& routes = cluster_.node(0)->context().membership.groups();
+    const auto target = std::ranges::find_if(
+        routes, [&](const auto& entry) { return CountCommonMembers(owner, entry.second) == 0; });
+    return cluster_.MoveBucket(key, GroupRoute(target->second)).ToString();
+  }
+
   std::int64_t CountBuckets() const {
     std::size_t count = 0;
     for (const Node* node : cluster_.ListRunningNodes()) {
@@ -82,21 +115,33 @@ class ColdClientTest : public testing::TestWithParam<int> {
     return static_cast<std::int64_t>(count);
   }
 
-  SimCluster cluster_{{.node_count = GetParam() > 100'000 ? 60U : 24U,
+  std::uint64_t CountBulkLookups() const {
+    return world_.GetProbeCount(GetParam().is_finalized ? "client.summary_fetched"
+                                                        : "client.section_fetched");
+  }
+
+  SimCluster cluster_{{.node_count = GetParam().min_bucket_count > 100'000 ? 60U : 24U,
                        .settings = {{"bucket-capacity", "4KiB"}, {"placement", "scatter"}},
-                       .configure_node = [](NodeOptions& options) {
-                         options.storage = {};
-                         options.group_limits = {};
-                         options.SetBufferMemory(std::uint64_t{1920} << 20);
-                       }}};
+                       .configure_node =
+                           [](NodeOptions& options) {
+                             options.storage = {};
+                             options.group_limits = {};
+                             options.SetBufferMemory(std::uint64_t{1920} << 20);
+                           },
+                       .starts_finalized = GetParam().is_finalized}};
   SimulatedWorld& world_ = cluster_.world();
   int key_count_ = 0;
 };
 
 using ColdWriterTest = ColdClientTest;
-INSTANTIATE_TEST_SUITE_P(, ColdClientTest, testing::Values(400));
-INSTANTIATE_TEST_SUITE_P(SmallFile, ColdWriterTest, testing::Values(2500));
-INSTANTIATE_TEST_SUITE_P(DISABLED_LargeFile, ColdWriterTest, testing::Values(10'000, 400'000));
+using IndexSummaryTest = ColdClientTest;
+INSTANTIATE_TEST_SUITE_P(, IndexSummaryTest, testing::Values(ColdCluster{500}));
+INSTANTIATE_TEST_SUITE_P(, ColdClientTest,
+                         testing::Values(ColdCluster{500},
+                                         ColdCluster{400, /*is_finalized=*/false}));
+INSTANTIATE_TEST_SUITE_P(SmallFile, ColdWriterTest, testing::Values(ColdCluster{2500}));
+INSTANTIATE_TEST_SUITE_P(DISABLED_LargeFile, ColdWriterTest,
+                         testing::Values(ColdCluster{10'000}, ColdCluster{400'000}));
 
 TEST_P(ColdWriterTest, AtMostTwoPercentAreForwardedAfterTheFirstHundredInserts) {
   std::vector<std::uint64_t> entry_counts;
@@ -114,6 +159,78 @@ TEST_P(ColdWriterTest, AtMostTwoPercentAreForwardedAfterTheFirstHundredInserts) 
     entry_counts.push_back(stats.image_entries);
   }
   EXPECT_LT(entry_counts[0], entry_counts[1] / 2);
+
+  // The whole index has several times these bytes, and a reader needs it.
+  const auto count_index_bytes = [this] {
+    double size_bytes = 0;
+    for (const Node* node : cluster_.ListRunningNodes())
+      size_bytes += ReadCounter(*node, "index_section_sent_bytes_total");
+    return size_bytes;
+  };
+  const double initial_bytes = count_index_bytes();
+  EXPECT_LE(InsertRecords(cluster_.AddClient(), 12, kHistorySpan), 2);
+  EXPECT_LT(count_index_bytes() - initial_bytes, 20'000);
+  SimClient& reader = cluster_.AddClient();
+  GetRecords(reader, 50);
+  EXPECT_EQ(GetRecords(reader, 300), 0);
+}
+
+TEST_P(IndexSummaryTest, IdleClusterFetchesNothing) {
+  const auto count_fetches = [this] {
+    return world_.GetProbeCount("index.summary_page_fetched") +
+           world_.GetProbeCount("index.summary_copied");
+  };
+  GetRecords(cluster_.AddClient(), 10);
+  world_.RunFor(5s);
+  const std::uint64_t fetch_count = count_fetches();
+  world_.RunFor(70s);
+  EXPECT_EQ(count_fetches(), fetch_count);
+}
+
+TEST_P(IndexSummaryTest, IsRebuiltAfterAllItsHoldersHaveCrashed) {
+  PageDirectory pages(cluster_.node(0)->context().membership);
+  const std::span<const NodeId> holders = pages.GetSummaryHolders(pages.FindSummary(""));
+  for (const NodeId holder : std::vector(holders.begin(), holders.end()))
+    cluster_.machine(*cluster_.FindNodeIndex(holder)).Crash();
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  InsertRecords(cluster_.AddClient(), 30, kHistorySpan);
+  world_.RunFor(70s);
+  EXPECT_LE(InsertRecords(cluster_.AddClient(), 100, kHistorySpan), 2);
+}
+
+TEST_P(IndexSummaryTest, MoveWhoseReportIsLostAppearsWhileClientsAsk) {
+  world_.network().SetFrameFilter([](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    return FrameFault{.drop = DecodeFrame(bytes).value().header.type ==
+                              MessageType::kInvalidateSummary};
+  });
+  const std::string key = DrawKey(kHistorySpan);
+  ASSERT_EQ(MoveBucket(key), "ok");
+  int direct_count = 0;
+  for (int round = 0; direct_count < 10; ++round) {
+    ASSERT_LT(round, 600);
+    SimClient& reader = cluster_.AddClient();
+    GetRecords(reader, 5);
+    const std::uint64_t forward_count = reader.core().GetStats().forwards;
+    reader.Get(key);
+    direct_count = reader.core().GetStats().forwards == forward_count ? direct_count + 1 : 0;
+    world_.RunFor(500ms);
+  }
+}
+
+TEST_P(IndexSummaryTest, ReaderFetchesAllOfSeveralSummaries) {
+  Membership& membership = cluster_.node(0)->context().membership;
+  // The new bound directly follows an existing one, so its page is too full to be merged.
+  const std::string page_low =
+      *std::next(membership.page_bounds().begin(), std::ssize(membership.page_bounds()) / 2);
+  std::string bound = page_low + '0';
+  for (int suffix = 1; ComputeChecksum(bound) % 512 != 0; ++suffix)
+    bound = page_low + std::to_string(suffix);
+  membership.PublishPageBound(bound, true);
+  world_.RunFor(20s);
+  ASSERT_GT(PageDirectory(membership).GetSummaries().size(), 1);
+  SimClient& reader = cluster_.AddClient();
+  GetRecords(reader, 20);
+  EXPECT_EQ(GetRecords(reader, 200), 0);
 }
 
 TEST_P(ColdClientTest, ClientWithTwoRequestsFetchesNothing) {
@@ -128,8 +245,11 @@ TEST_P(ColdClientTest, ClientWithTwoRequestsFetchesNothing) {
 }
 
 TEST_P(ColdClientTest, WritesAreForwardedWhileBulkLookupsGetNoAnswer) {
+  const bool has_summaries = GetParam().is_finalized;
   for (const MessageType type :
-       {MessageType::kFetchRoutes, MessageType::kFetchSection, MessageType::kFetchPackedPage}) {
+       {MessageType::kFetchRoutes,
+        has_summaries ? MessageType::kFetchSummary : MessageType::kFetchSection,
+        has_summaries ? MessageType::kCopySummary : MessageType::kFetchPackedPage}) {
     world_.network().SetFrameFilter([type](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
       return FrameFault{.drop = DecodeFrame(bytes).value().header.type == type};
     });
@@ -186,13 +306,6 @@ TEST_P(ColdClientTest, ReaderThatWasForwardedLearnsOfLaterMovesWhileItReadsOther
     const ScanOptions options{.from = key, .to = key + '\1'};
     return reader.Scan(options).value().stats.forwards;
   };
-  const auto move_bucket = [&](const std::string& key) {
-    const GroupRoute owner = cluster_.FindLeader(key)->replica().GetRoute();
-    const auto& routes = cluster_.node(0)->context().membership.groups();
-    const auto target = std::ranges::find_if(
-        routes, [&](const auto& entry) { return CountCommonMembers(owner, entry.second) == 0; });
-    return cluster_.MoveBucket(key, GroupRoute(target->second)).ToString();
-  };
   // A read of the moved bucket would correct the image by itself.
   const auto read_other_keys = [&](const std::string& moved_key) {
     const KeyRange moved_range = cluster_.FindLeader(moved_key)->FindBucket(moved_key)->range;
@@ -201,22 +314,22 @@ TEST_P(ColdClientTest, ReaderThatWasForwardedLearnsOfLaterMovesWhileItReadsOther
       world_.RunFor(20ms);
     }
   };
-  // Only fetched sections are refreshed, and the misses of scans fetch them.
-  const std::uint64_t fetch_count = world_.GetProbeCount("client.section_fetched");
+  // Only fetched pages are refreshed, and the misses of scans fetch them.
+  const std::uint64_t fetch_count = CountBulkLookups();
   for (int count = 0; count < 100; ++count) count_forwards(DrawKey(kHistorySpan));
   world_.RunFor(3s);
-  ASSERT_GT(world_.GetProbeCount("client.section_fetched"), fetch_count);
+  ASSERT_GT(CountBulkLookups(), fetch_count);
   // A forward or a redirect starts the refreshes. A correction that a node pushes does not.
   const std::uint64_t forward_count = reader.core().GetStats().forwards;
   for (int count = 0; reader.core().GetStats().forwards == forward_count; ++count) {
     ASSERT_LT(count, 20);
     const std::string key = DrawKey(kHistorySpan);
-    ASSERT_EQ(move_bucket(key), "ok");
+    ASSERT_EQ(MoveBucket(key), "ok");
     reader.Get(key);
   }
   for (int round = 0; round < 3; ++round) {
     const std::string key = DrawKey(kHistorySpan);
-    ASSERT_EQ(move_bucket(key), "ok");
+    ASSERT_EQ(MoveBucket(key), "ok");
     read_other_keys(key);
     EXPECT_EQ(count_forwards(key), 0);
   }
@@ -224,7 +337,9 @@ TEST_P(ColdClientTest, ReaderThatWasForwardedLearnsOfLaterMovesWhileItReadsOther
 
 TEST_P(ColdClientTest, SimultaneousClientsShareTheFetchesOfEachPage) {
   constexpr int kClientCount = 200;
-  const std::uint64_t fetch_count = world_.GetProbeCount("index.packed_page_fetched");
+  const char* probe =
+      GetParam().is_finalized ? "index.summary_copied" : "index.packed_page_fetched";
+  const std::uint64_t fetch_count = world_.GetProbeCount(probe);
   int acknowledged_count = 0;
   for (int index = 0; index < kClientCount; ++index) {
     SimClient& writer = cluster_.AddClient();
@@ -234,10 +349,10 @@ TEST_P(ColdClientTest, SimultaneousClientsShareTheFetchesOfEachPage) {
     }
   }
   ASSERT_TRUE(world_.RunUntil([&] { return acknowledged_count == 5 * kClientCount; }, 1s));
-  const std::uint64_t added_count = world_.GetProbeCount("index.packed_page_fetched") - fetch_count;
+  const std::uint64_t added_count = world_.GetProbeCount(probe) - fetch_count;
   EXPECT_GT(added_count, 0);
-  EXPECT_LE(added_count,
-            cluster_.node_count() * cluster_.node(0)->context().membership.page_bounds().size());
+  const std::size_t page_count = cluster_.node(0)->context().membership.page_bounds().size();
+  EXPECT_LE(added_count, cluster_.node_count() * (GetParam().is_finalized ? 1 : page_count));
 }
 
 }  // namespace

@@ -13,9 +13,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMinFetchInterval = 2s;           // A server's cache is not fresher than this.
 constexpr Duration kSectionlessTableLifetime = 60s;  // The cluster uses no index (RP*C).
-constexpr Duration kMinHedgeDelay = 150ms;
-constexpr Duration kMaxHedgeDelay = 1s;
-constexpr int kLatenciesPerHedgeDelay = 4;
 constexpr Duration kFetchTimeout = 5s;
 // A refresh is one request, and these forwards have cost at least as many.
 constexpr int kForwardsPerSectionRefresh = 4;
@@ -26,15 +23,23 @@ constexpr std::uint64_t kRouteChangesPerTableRefresh = 8;
 
 }  // namespace
 
-bool IndexFetcher::RequestSection(std::string_view key, bool needs_history) {
+bool IndexFetcher::RequestOwner(std::string_view key, bool needs_history, bool is_read) {
   if (context_.view.is_transient()) return false;
+  if (has_summaries_) {
+    if (summaries_.RequestKey(key, needs_history, is_read)) return true;
+    // The file may have shrunk.
+    if (!table_lookup_.IsActiveSince(context_.runtime.Now() - kSectionlessTableLifetime))
+      FetchTable();
+    return false;
+  }
   const auto entry = FindSection(key);
   if (entry == sections_.end()) {
     const Duration interval = has_table_ ? kSectionlessTableLifetime : kMinFetchInterval;
     if (!table_lookup_.IsActiveSince(context_.runtime.Now() - interval)) FetchTable();
     if (!table_lookup_.is_pending()) return false;
-    table_lookup_.AddWaiter(
-        [this, key = std::string(key), needs_history] { RequestSection(key, needs_history); });
+    table_lookup_.AddWaiter([this, key = std::string(key), needs_history, is_read] {
+      RequestOwner(key, needs_history, is_read);
+    });
     return true;
   }
   Section& section = entry->second;
@@ -45,12 +50,13 @@ bool IndexFetcher::RequestSection(std::string_view key, bool needs_history) {
   return true;
 }
 
-void IndexFetcher::AwaitSection(std::string_view key, Task done) {
+void IndexFetcher::AwaitOwner(std::string_view key, Task done) {
+  if (has_summaries_) return summaries_.AwaitKey(key, std::move(done));
   const auto entry = FindSection(key);
   if (entry == sections_.end() && table_lookup_.is_pending()) {
     return table_lookup_.AddWaiter(
         [this, key = std::string(key), done = std::move(done)]() mutable {
-          AwaitSection(key, std::move(done));
+          AwaitOwner(key, std::move(done));
         });
   }
   if (entry == sections_.end() || !entry->second.lookup.is_pending()) return done();
@@ -58,12 +64,16 @@ void IndexFetcher::AwaitSection(std::string_view key, Task done) {
 }
 
 void IndexFetcher::RecordForward(std::string_view key) {
-  const auto entry = FindSection(key);
-  if (entry == sections_.end() || context_.view.is_transient()) return;
-  Section& section = entry->second;
-  if (section.fetch_time) last_forward_time_ = context_.runtime.Now();
-  if (++section.forward_count >= kForwardsPerSectionRefresh && !IsRecent(section.lookup)) {
-    FetchSection(entry, /*needs_pages=*/!section.fetch_time);
+  if (context_.view.is_transient()) return;
+  if (has_summaries_) {
+    summaries_.RecordForward();
+  } else {
+    const auto entry = FindSection(key);
+    if (entry == sections_.end()) return;
+    Section& section = entry->second;
+    if (section.fetch_time) last_forward_time_ = context_.runtime.Now();
+    if (++section.forward_count >= kForwardsPerSectionRefresh && !IsRecent(section.lookup))
+      FetchSection(entry, /*needs_pages=*/!section.fetch_time);
   }
   if (context_.view.route_change_count() >= route_change_count_ + kRouteChangesPerTableRefresh &&
       !IsRecent(table_lookup_)) {
@@ -72,24 +82,16 @@ void IndexFetcher::RecordForward(std::string_view key) {
 }
 
 void IndexFetcher::RecordRead(std::string_view key) {
+  if (context_.view.is_transient()) return;
+  if (has_summaries_) return summaries_.RecordRead();
   if (last_forward_time_ < context_.runtime.Now() - kMaxForwardAge) return;
   const auto entry = FindSection(key);
-  if (entry == sections_.end() || context_.view.is_transient()) return;
+  if (entry == sections_.end()) return;
   Section& section = entry->second;
   if (++section.read_count >= kReadsPerSectionRefresh && section.fetch_time &&
       !IsRecent(section.lookup)) {
     FetchSection(entry, /*needs_pages=*/false);
   }
-}
-
-Duration IndexFetcher::GetHedgeDelay() const {
-  return std::clamp(kLatenciesPerHedgeDelay * latency_, kMinHedgeDelay, kMaxHedgeDelay);
-}
-
-// A hedge would only add a second handshake to a burst of them.
-Duration IndexFetcher::GetHedgeDelay(const Peer& node) const {
-  return std::max(GetHedgeDelay(),
-                  context_.transport->NeedsTlsHandshake(node) ? kMaxHedgeDelay / 2 : Duration{});
 }
 
 bool IndexFetcher::IsRecent(const HedgedLookup& lookup) const {
@@ -110,7 +112,7 @@ void IndexFetcher::FetchTable() {
         node, MessageType::kFetchRoutes, wire::RequestHeader(), {}, kFetchTimeout,
         [this, node, send_time = context_.runtime.Now(),
          done = std::move(done)](const Result<Incoming>& answer) mutable {
-          if (answer) RecordLatency(context_.runtime.Now() - send_time);
+          if (answer) latency_.RecordSample(context_.runtime.Now() - send_time);
           wire::RouteTableChecksum reply;
           google::protobuf::Arena arena;
           auto& table = *google::protobuf::Arena::CreateMessage<wire::RouteTable>(&arena);
@@ -153,6 +155,8 @@ void IndexFetcher::ApplyTable(const wire::RouteTable& table) {
   route_change_count_ = context_.view.route_change_count();
 
   has_table_ = true;
+  has_summaries_ = table.has_summaries();
+  if (has_summaries_) return;
   SectionMap previous = std::exchange(sections_, {});
   for (const wire::RouteTable::Section& section : table.sections()) {
     std::vector<std::uint32_t> indexes(section.servers().begin(), section.servers().end());
@@ -190,7 +194,8 @@ void IndexFetcher::FetchSection(SectionMap::iterator entry, bool needs_pages) {
     context_.transport->Call(node, MessageType::kFetchSection, request, {}, kFetchTimeout,
                              [this, node, send_time = context_.runtime.Now(),
                               done = std::move(done)](const Result<Incoming>& answer) mutable {
-                               if (answer) RecordLatency(context_.runtime.Now() - send_time);
+                               if (answer)
+                                 latency_.RecordSample(context_.runtime.Now() - send_time);
                                wire::SectionReply reply;
                                const bool is_valid = context_.ParseReply(node, answer, reply).ok();
                                for (const std::string& bytes : reply.pages()) {
@@ -209,8 +214,9 @@ void IndexFetcher::FetchSection(SectionMap::iterator entry, bool needs_pages) {
     return std::pair(context_.health.GetSuspicion(node),
                      context_.transport->NeedsTlsHandshake(node));
   });
+  const bool needs_handshake = context_.transport->NeedsTlsHandshake(section.servers.front());
   section.lookup.Start(context_.runtime, *context_.transport,
-                       GetHedgeDelay(section.servers.front()), std::move(send));
+                       latency_.GetHedgeDelay(needs_handshake), std::move(send));
 }
 
 }  // namespace rpstore::client

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/rpc/retry.h"
+#include "client/rpc/summary_fetcher.h"
 #include "protocol/directory.pb.h"
 #include "routing/hedged_lookup.h"
 
@@ -14,25 +15,24 @@ namespace rpstore::client {
 
 struct Context;
 
-// Fills a client's view in bulk: first with the route table, and then with the sections of the
-// index that its keys fall in. Each is fetched at most once in two seconds.
+// Fills a client's view in bulk: first with the route table, and then from the summaries of the
+// index. A small file or a cluster of version 0.7 has none, so there it fetches the sections that
+// its keys fall in, each at most once in two seconds.
 class IndexFetcher {
  public:
   explicit IndexFetcher(Context& context) : context_(context) {}
 
-  // Fetches the section of `key`, unless that was done recently. Returns whether it is on its way.
-  bool RequestSection(std::string_view key, bool needs_history);
+  // Fetches the owner of `key`, unless that was tried recently. Returns whether it is on its way.
+  bool RequestOwner(std::string_view key, bool needs_history, bool is_read);
   // Runs `done` once no fetch for `key` is pending, which may be inline.
-  void AwaitSection(std::string_view key, Task done);
-  // A request for `key` was forwarded. Every few of these refresh its section and the routes.
+  void AwaitOwner(std::string_view key, Task done);
+  // A request for `key` was forwarded. Every few of these refresh the view and the routes.
   void RecordForward(std::string_view key);
-  // A read of `key` has succeeded. While buckets move, every few of these refresh its section, so
+  // A read of `key` has succeeded. While buckets move, every few of these refresh the view, so
   // that the next read need not be forwarded.
   void RecordRead(std::string_view key);
 
-  // How long a fetch waits for one node. It follows the recent latencies, because thousands of new
-  // clients queue at the servers, and must not fetch twice then.
-  Duration GetHedgeDelay() const;
+  Duration GetHedgeDelay() const { return latency_.GetHedgeDelay(); }
 
  private:
   struct Section {
@@ -45,9 +45,6 @@ class IndexFetcher {
   };
   using SectionMap = std::map<std::string, Section, std::less<>>;  // By low bound.
 
-  void RecordLatency(Duration latency) { latency_ = std::max(latency, latency_ / 2); }
-  // Like GetHedgeDelay, for a fetch that first goes to `node`.
-  Duration GetHedgeDelay(const Peer& node) const;
   bool IsRecent(const HedgedLookup& lookup) const;
   // Returns sections_.end() if no section contains `key`.
   SectionMap::iterator FindSection(std::string_view key);
@@ -57,13 +54,15 @@ class IndexFetcher {
   void FetchSection(SectionMap::iterator entry, bool needs_pages);
 
   Context& context_;
-  Duration latency_ = std::chrono::milliseconds(60);  // The decaying maximum over all fetches.
+  FetchLatency latency_;
+  SummaryFetcher summaries_{context_, latency_};
+  bool has_summaries_ = false;  // According to the latest table.
   HedgedLookup table_lookup_;
   bool has_table_ = false;
   // ClusterView::route_change_count after the latest table.
   std::uint64_t route_change_count_ = 0;
   TimePoint last_forward_time_ = TimePoint::min();
-  SectionMap sections_;
+  SectionMap sections_;  // Not used if `has_summaries_`.
 };
 
 }  // namespace rpstore::client

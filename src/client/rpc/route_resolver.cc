@@ -18,13 +18,16 @@ constexpr Duration kKeyLookupTimeout = 2s;
 bool RouteResolver::RecordMiss(std::string_view key) {
   const std::optional<DecodedKey> decoded = DecodeKey(key);
   const auto now = std::chrono::floor<Timestamp::duration>(context_.runtime.GetWallTime());
-  return CountMiss(key, !decoded || decoded->time < now - kMinHistoryAge);
+  return CountMiss(key, !decoded || decoded->time < now - kMinHistoryAge, /*is_read=*/false);
 }
 
-void RouteResolver::RecordReadMiss(std::string_view key) { CountMiss(key, /*needs_history=*/true); }
+void RouteResolver::RecordReadMiss(std::string_view key) {
+  CountMiss(key, /*needs_history=*/true, /*is_read=*/true);
+}
 
-bool RouteResolver::CountMiss(std::string_view key, bool needs_history) {
-  return ++miss_count_ > kMaxMissesWithoutFetch && fetcher_.RequestSection(key, needs_history);
+bool RouteResolver::CountMiss(std::string_view key, bool needs_history, bool is_read) {
+  return ++miss_count_ > kMaxMissesWithoutFetch &&
+         fetcher_.RequestOwner(key, needs_history, is_read);
 }
 
 void RouteResolver::AwaitLookup(std::string_view key, Task resume) {
@@ -38,7 +41,7 @@ void RouteResolver::AwaitLookup(std::string_view key, Task resume) {
   waiter->timer =
       context_.runtime.Schedule(std::min(kHedgeDelaysPerHold * hedge_delay, context_.timeout / 2),
                                 [&task = waiter->resume] { std::exchange(task, nullptr)(); });
-  fetcher_.AwaitSection(key, [this, waiter = std::move(waiter)] {
+  fetcher_.AwaitOwner(key, [this, waiter = std::move(waiter)] {
     waiter->timer = nullptr;
     if (waiter->resume) context_.runtime.Defer(guard_.Wrap(std::move(waiter->resume)));
   });

@@ -8,7 +8,7 @@
 namespace rpstore::client {
 
 // Finds the owners that a client's view lacks, with at most one pending look-up per
-// section and key. Answers are merged into the view first. No callback runs inline.
+// key. Answers are merged into the view first. No callback runs inline.
 class RouteResolver {
  public:
   explicit RouteResolver(Context& context) : context_(context), fetcher_(context) {}
@@ -23,14 +23,14 @@ class RouteResolver {
   // For a payload that must not be forwarded. If the view still has no owner of `key` when `done`
   // runs, the look-up has failed.
   void ResolveOwner(const std::string& key, Task done);
-  // Asks for the owner of `key` alone, without a fetch of its section.
+  // Asks for the owner of `key` alone, without a bulk look-up.
   void LocateKey(const std::string& key, Task done);
   // A request for `key` was forwarded or redirected.
   void RecordForward(std::string_view key) { fetcher_.RecordForward(key); }
   void RecordRead(std::string_view key) { fetcher_.RecordRead(key); }
 
  private:
-  bool CountMiss(std::string_view key, bool needs_history);
+  bool CountMiss(std::string_view key, bool needs_history, bool is_read);
 
   Context& context_;
   IndexFetcher fetcher_;

@@ -192,6 +192,9 @@ void ScanFetcher::SendRequest(PlannedRequest plan, wire::ScanRequest message,
                               absl::flat_hash_set<NodeId>& recipients) {
   std::shared_ptr<TermCheck> term_check = PrepareTermCheck(plan, message, recipients);
   LimitForwardedReply(plan, message);
+  // Not after the reply: in an overload, the clients whose reads fail would keep missing.
+  if (plan.id == 1 && plan.is_miss)
+    context_.resolver.RecordReadMiss(plan.regions.front().range.low);
   ++stats_.counters().requests;
   has_used_budget_ = true;
   PendingRequest& request = requests_[plan.id];
@@ -229,10 +232,6 @@ void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,
       context_.reads.stream_transfers.RecordReply(
           transfer, attachment.size() + (options_.HasNodeFilter() ? reply.ByteSizeLong() : 0),
           times.reply_time - times.send_time, options_.timeout);
-    }
-    if (plan.id == 1 && plan.is_miss && !options_.is_point_read && !reply.header().broadcast() &&
-        (reply.has_redirect() || reply.header().forwards() > 0)) {
-      context_.resolver.RecordReadMiss(plan.regions.front().range.low);
     }
     replies_.HandleReply(plan, reply, attachment);
   } else if (entry) {
