@@ -1,5 +1,7 @@
 # A congested client sends less
 
+[congested-client-collapses](bugs/congested-client-collapses.md) later replaced the window of each client by one for each I/O thread.
+
 ## Problem
 
 A writer machine that ran short of CPU time delivered under a tenth of its inserts, and stayed so. It took its late replies for failures: it polled for leaders, resent, took relays, and replaced all its connections.

@@ -20,6 +20,7 @@
 #include "client/generated_writes.h"
 #include "client/held_results.h"
 #include "client/rpc/cluster_binding.h"
+#include "client/rpc/congestion_window.h"
 #include "runtime/event_loop.h"
 #include "runtime/worker_pool.h"
 
@@ -45,6 +46,7 @@ class EventLoopThread final : public IoThread {
 
   EventLoop& loop() { return *loop_; }
   client::CallQueue& write_calls() { return write_calls_; }
+  const std::shared_ptr<client::CongestionWindow>& congestion() const { return congestion_; }
   WorkerPool& consumers() { return consumers_; }
   bool IsCurrentThread() const { return thread_.get_id() == std::this_thread::get_id(); }
 
@@ -63,6 +65,8 @@ class EventLoopThread final : public IoThread {
   const pid_t process_id_ = getpid();
   std::unique_ptr<EventLoop> loop_;
   client::CallQueue write_calls_{*loop_, [this] { loop_->RunDeferredTasks(); }};
+  const std::shared_ptr<client::CongestionWindow> congestion_ =
+      std::make_shared<client::CongestionWindow>(*loop_);
   WorkerPool consumers_{*loop_, "rpstore-consume", kMaxConsumerThreads, /*nice_increment=*/0};
   std::thread thread_;
 };
@@ -215,7 +219,7 @@ class Client::Implementation final : private client::CallQueue::Receiver {
  private:
   // These run on the I/O thread.
   ClientCore& GetCore() {
-    if (!core_) core_ = ClientCore::Create(loop(), options_);
+    if (!core_) core_ = ClientCore::Create(loop(), options_, io_thread_->congestion());
     return *core_;
   }
 

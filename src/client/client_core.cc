@@ -16,8 +16,11 @@ namespace {
 
 class RoutingClientCore final : public ClientCore {
  public:
-  RoutingClientCore(Runtime& runtime, const ClientOptions& options)
-      : context_(runtime, options), writer_(context_) {}
+  RoutingClientCore(Runtime& runtime, const ClientOptions& options,
+                    std::shared_ptr<client::CongestionWindow> congestion)
+      : congestion_(std::move(congestion)),
+        context_(runtime, options),
+        writer_(context_, *congestion_) {}
 
   void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done,
              CallTime call_time, BootTime caller_deadline) override {
@@ -148,6 +151,7 @@ class RoutingClientCore final : public ClientCore {
         });
   }
 
+  const std::shared_ptr<client::CongestionWindow> congestion_;
   client::Context context_;
   client::Writer writer_;
   std::array<client::ReadBudget::Reservation, 2> held_result_reservations_;
@@ -155,8 +159,12 @@ class RoutingClientCore final : public ClientCore {
 
 }  // namespace
 
-std::unique_ptr<ClientCore> ClientCore::Create(Runtime& runtime, const ClientOptions& options) {
-  return std::make_unique<RoutingClientCore>(runtime, client::NormalizeSeeds(options).value());
+std::unique_ptr<ClientCore> ClientCore::Create(
+    Runtime& runtime, const ClientOptions& options,
+    std::shared_ptr<client::CongestionWindow> congestion) {
+  if (!congestion) congestion = std::make_shared<client::CongestionWindow>(runtime);
+  return std::make_unique<RoutingClientCore>(runtime, client::NormalizeSeeds(options).value(),
+                                             std::move(congestion));
 }
 
 }  // namespace rpstore

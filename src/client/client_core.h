@@ -12,6 +12,10 @@
 #include "runtime/runtime.h"
 
 namespace rpstore {
+
+namespace client {
+class CongestionWindow;
+}
 namespace query {
 class ValueCounter;
 }
@@ -44,7 +48,10 @@ class ClientCore {
   // When the application made a call, if that was earlier than now. Its timeout starts then.
   using CallTime = std::optional<TimePoint>;
 
-  static std::unique_ptr<ClientCore> Create(Runtime& runtime, const ClientOptions& options);
+  // The clients of one runtime should share `congestion`. If it is null, the client has its own.
+  static std::unique_ptr<ClientCore> Create(
+      Runtime& runtime, const ClientOptions& options,
+      std::shared_ptr<client::CongestionWindow> congestion = nullptr);
   virtual ~ClientCore() = default;
 
   // With a `caller_deadline`, no mutation, not even an insert, is ordered after a write that begins

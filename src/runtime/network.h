@@ -106,6 +106,9 @@ class Network {
   // Returns how much earlier than that a frame of an accepted connection may have been ready. After
   // a pause of the process, the time of a single frame is unknown.
   virtual std::chrono::nanoseconds GetArrivalUncertainty() const { return {}; }
+  // Inside a frame's callback, returns whether the network has dropped data of its connection since
+  // the previous check. A retransmission to a host that was only late does not count.
+  virtual bool CheckPacketLoss() = 0;
   // Returns whether the loop has had to postpone reading frames that have arrived.
   virtual bool HasUnreadInput() const = 0;
   // Returns the bytes that the process holds for all accepted connections until they can be sent.
@@ -119,6 +122,9 @@ class Network {
   // Returns the certificates that the handshakes of this process reject, or null without TLS.
   virtual std::shared_ptr<RevocationList> GetRevocationList() const { return nullptr; }
   virtual HandshakeCounts GetHandshakeCounts() const { return {}; }
+  // Returns whether TLS handshakes wait for this side's CPU time, so that more would delay them
+  // all.
+  virtual bool HasHandshakeBacklog() const { return false; }
   virtual bool UsesTls() const { return GetCertificateExpiry().has_value(); }
 };
 

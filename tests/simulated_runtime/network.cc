@@ -39,6 +39,7 @@ struct SimulatedNetwork::Socket {
   bool closed = false;
   bool is_forgotten = false;
   bool is_accepted = false;
+  bool has_lost_packet = false;
   bool awaits_handshake = false;
   bool is_acknowledgment_scheduled = false;
   Callback<Slice> on_frame;
@@ -337,6 +338,8 @@ void SimulatedNetwork::DeliverFrame(Socket& sender, const SocketPointer& receive
                                     const OutgoingFrame& outgoing, TimePoint departure_time) {
   const TimePoint arrival_time =
       DrawArrivalTime(sender, departure_time, outgoing.frame.size()) + outgoing.fault.extra_delay;
+  sender.has_lost_packet |=
+      cuts_.contains({sender.process->machine().index(), sender.peer_machine->index()});
   const auto receive = [this, receiver, frame = outgoing.frame,
                         starts_packet = outgoing.starts_packet] {
     ReceiveFrame(receiver, frame, starts_packet);
@@ -370,7 +373,7 @@ void SimulatedNetwork::ReceiveFrame(const SocketPointer& socket, const Slice& fr
                         cpu.costs().per_received_byte * static_cast<std::int64_t>(frame.size());
   cpu.EnqueueWork(cost, [socket, frame, arrival_time = socket->process->Now()] {
     socket->process->Dispatch([socket, frame, arrival_time] {
-      socket->process->RecordArrival(arrival_time);
+      socket->process->RecordArrival(arrival_time, std::exchange(socket->has_lost_packet, false));
       socket->unread_bytes -= frame.size();
       if (!socket->closed && socket->on_frame) socket->on_frame(frame);
     });

@@ -30,6 +30,7 @@ struct NetworkConditions {
   double delay_probability = 0;
   Duration max_extra_delay = std::chrono::milliseconds(50);
   bool uses_tls = false;  // Only sets the result of Network::UsesTls. Nothing is encrypted.
+  bool has_handshake_backlog = false;  // Likewise, of Network::HasHandshakeBacklog.
 };
 
 // A frame filter's decision. The default delivers the frame normally.

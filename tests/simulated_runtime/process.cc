@@ -47,7 +47,8 @@ SimulatedProcess::SimulatedProcess(SimulatedMachine& machine)
         return used / elapsed;
       }) {}
 
-void SimulatedProcess::RecordArrival(TimePoint arrival_time) {
+void SimulatedProcess::RecordArrival(TimePoint arrival_time, bool has_lost_packet) {
+  has_lost_packet_ = has_lost_packet;
   arrival_time_ = arrival_time;
   load_meter_.RecordQueueDelay(Now(), Now() - arrival_time);
 }
@@ -186,6 +187,10 @@ Status SimulatedProcess::Listen(const std::string& address,
                                 Callback<std::unique_ptr<Connection>> on_accept) {
   if (!running_) return Status::Ok();
   return machine_.world().network().Listen(*this, address, std::move(on_accept));
+}
+
+bool SimulatedProcess::HasHandshakeBacklog() const {
+  return machine_.world().network().conditions().has_handshake_backlog;
 }
 
 bool SimulatedProcess::UsesTls() const { return machine_.world().network().conditions().uses_tls; }

@@ -40,7 +40,7 @@ class SimulatedProcess final : public Runtime, private Network {
   // Like Post, but runs an iteration at once if the process is idle. Only for use by events.
   void Dispatch(Task task);
   // Call just before the callback of a frame that reached the machine at `arrival_time`.
-  void RecordArrival(TimePoint arrival_time);
+  void RecordArrival(TimePoint arrival_time, bool has_lost_packet);
   void SetPaused(bool paused);
   void AddOwnedObject(std::shared_ptr<void> object);
   // Disables every effect of the process. Its code may still be on the stack.
@@ -63,7 +63,9 @@ class SimulatedProcess final : public Runtime, private Network {
   std::unique_ptr<Connection> Connect(const std::string& address) override;
   std::size_t GetUnsentBytes() const override;
   TimePoint GetArrivalTime() const override { return arrival_time_; }
+  bool CheckPacketLoss() override { return std::exchange(has_lost_packet_, false); }
   bool HasUnreadInput() const override;
+  bool HasHandshakeBacklog() const override;
   bool UsesTls() const override;
 
   void ScheduleIteration();
@@ -81,6 +83,7 @@ class SimulatedProcess final : public Runtime, private Network {
   std::unique_ptr<FileSystem> file_system_;
   LoadMeter load_meter_;
   TimePoint arrival_time_;
+  bool has_lost_packet_ = false;  // The connection of the last frame had, since its previous frame.
   bool running_ = true;
   bool paused_ = false;
   bool iteration_pending_ = false;  // An iteration is scheduled or running.

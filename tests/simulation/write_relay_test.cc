@@ -124,6 +124,20 @@ TEST_F(WriteRelayTest, TlsClientRelaysWritesUntilItHasConnectedToEachLeader) {
   EXPECT_EQ(CountProbes("client.connection_postponed"), postponed_count);
 }
 
+TEST_F(WriteRelayTest, TlsClientKeepsItsRelaysWhileItsHandshakesWaitForTheCpu) {
+  ASSERT_NO_FATAL_FAILURE(FillLargeCluster());
+  SimulatedNetwork& network = cluster_->world().network();
+  network.SetConditions({.uses_tls = true, .has_handshake_backlog = true});
+  const ClientCore& client =
+      loads_.emplace_back(*cluster_, 300, /*route_count=*/500).client().core();
+  cluster_->world().RunFor(seconds(3));
+  const std::uint64_t connection_count = client.GetStats().connections;
+  network.SetConditions({.uses_tls = true});
+  cluster_->world().RunFor(seconds(3));
+  EXPECT_LT(connection_count, client.GetStats().connections / 2);
+  ExpectEveryInsertStored();
+}
+
 TEST_F(WriteRelayTest, OnlySlowLookupsMakeANodeSkipPolls) {
   ASSERT_NO_FATAL_FAILURE(FillLargeCluster());
   for (int index = 0; index < 10; ++index) loads_.emplace_back(*cluster_, 100, /*route_count=*/500);

@@ -108,6 +108,7 @@ void ClusterBinding::PingMoreSeeds() {
 // If thousands of clients start at once, the seeds are late because of their TLS handshakes. A
 // client therefore starts with the votes that it needs, and doubles its pings at growing intervals.
 std::size_t ClusterBinding::CountNextPings() const {
+  if (pinged_count_ > 0 && runtime_.network().HasHandshakeBacklog()) return 0;
   if (!runtime_.network().UsesTls() || seeds_.size() <= kParallelPingCount)
     return kParallelPingCount;
   const bool needs_one_vote = pinned_id_ != ClusterId{} && pinged_count_ == 0;

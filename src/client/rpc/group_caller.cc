@@ -30,7 +30,6 @@ constexpr Duration kMinOwnDelay = milliseconds(10);
 constexpr Duration kOwnDelayLifetime = std::chrono::seconds(1);
 // A link that fails after TCP has acknowledged a request looks like a slow recipient.
 constexpr Duration kMaxQueuedTime = milliseconds(2500);
-constexpr Duration kLossCheckInterval = milliseconds(100);  // Each check is a system call.
 
 // In case no relay can reach the leader, one in kRetriesPerBypass retries goes straight to it after
 // this many timeouts. More would flood a leader that is only slow.
@@ -119,7 +118,6 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now,
     if (!attempt.is_relayed) target = FindReachableLeader();
   }
   attempt.target = target != nullptr ? *target : ChooseMember(miss_failures);
-  attempt.loss_check_time = now + SharedCallerState::kMinStallThreshold;
   attempt.awaits_handshake = context_.transport->NeedsTlsHandshake(attempt.target);
   if (attempt.awaits_handshake) attempt.timeout += LeaderResolver::kHandshakeAllowance;
   attempt.round_trip_count = attempt.is_relayed                    ? kRoundTripsPerRelayedWrite
@@ -136,12 +134,6 @@ void GroupCaller::RecordLatency(const Attempt& attempt, Duration retry_after) {
   const TimePoint now = context_.runtime.Now();
   const Duration latency = now - attempt.send_time;
   shared_.round_trips.RecordSample(latency / attempt.round_trip_count, now);
-  if (attempt.was_retransmitted) {
-    context_.runtime.HitProbe("client.loss_recorded");
-    shared_.slots.RecordLoss(attempt.target.id, attempt.send_time);
-  } else if (latency < SharedCallerState::kMinStallThreshold) {
-    shared_.slots.RecordDelivery();
-  }
   constexpr Duration kMinThreshold = SharedCallerState::kMinStallThreshold;
   if (latency >= kMinThreshold / 2 || retry_after > Duration{}) {
     if (now >= shared_.slow_until) {
@@ -279,13 +271,6 @@ bool GroupCaller::TryAdmitResend(TimePoint now) {
   return true;
 }
 
-// A queue on the path lengthens TCP's retransmission timeout, so one check does not suffice.
-void GroupCaller::CheckLoss(Attempt& attempt, TimePoint now) const {
-  if (attempt.was_retransmitted || now < attempt.loss_check_time) return;
-  attempt.loss_check_time = now + kLossCheckInterval;
-  attempt.was_retransmitted = context_.transport->IsUnacknowledgedSince(attempt.target, now);
-}
-
 // The link may be cut in one direction, so a frame from the recipient is no acknowledgement.
 bool GroupCaller::IsQueuedAtRecipient(const Attempt& attempt, TimePoint now) const {
   return attempt.target.id == working_recipient_ && working_recipient_time_ > attempt.send_time &&
@@ -294,7 +279,6 @@ bool GroupCaller::IsQueuedAtRecipient(const Attempt& attempt, TimePoint now) con
 }
 
 bool GroupCaller::CheckTimeout(Attempt& attempt, TimePoint now) {
-  CheckLoss(attempt, now);
   if (now < attempt.send_time + attempt.timeout) return false;
   // A new client's batch is many requests, which may all have been forwarded to one failed node. If
   // later requests are answered promptly, these are lost, and resending them adds to no queue.

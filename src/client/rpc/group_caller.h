@@ -56,12 +56,10 @@ class GroupCaller {
     Term term{};      // Likewise.
     bool is_relayed = false;
     bool awaits_handshake = false;
-    bool was_retransmitted = false;  // By TCP.
-    int round_trip_count = 0;        // In sequence, including those that open connections.
+    int round_trip_count = 0;  // In sequence, including those that open connections.
     TimePoint send_time;
     Duration timeout{};
     std::uint64_t generation = 0;  // The failures of concurrent attempts count as one.
-    TimePoint loss_check_time;
   };
 
   GroupCaller(Context& context, SharedCallerState& shared, GroupId group)
@@ -123,7 +121,6 @@ class GroupCaller {
   // Returns whether `attempt` has reached a working recipient, so that a resend would only queue
   // behind it.
   bool IsQueuedAtRecipient(const Attempt& attempt, TimePoint now) const;
-  void CheckLoss(Attempt& attempt, TimePoint now) const;
   void RecordForwarder(const Attempt& attempt);
   const Peer* ChooseRelay();
   const Peer& ChooseMember(const RetryState& miss_failures) const;

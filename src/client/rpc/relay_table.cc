@@ -160,7 +160,10 @@ bool RelayTable::TryAdmitConnection(const Peer& leader, Duration timeout) {
   const TimePoint now = context_.runtime.Now();
   if (now < connection_deadline_ && context_.transport->NeedsTlsHandshake(connecting_leader_))
     return leader == connecting_leader_;
-  if (connectable_leaders_.erase(leader.id) == 0) return false;
+  if (context_.runtime.network().HasHandshakeBacklog() ||
+      connectable_leaders_.erase(leader.id) == 0) {
+    return false;
+  }
   connecting_leader_ = leader;
   connection_deadline_ = now + timeout;
   return true;

@@ -4,6 +4,7 @@ namespace rpstore::client {
 
 void RequestSlots::SlotReleaser::operator()(RequestSlots* slots) const {
   --slots->acquired_count_;
+  slots->congestion_.RemoveRequest();
   slots->ScheduleGrants();
 }
 
@@ -16,7 +17,7 @@ void RequestSlots::RecordPause(TimePoint end_time, Duration attempt_timeout) {
 }
 
 RequestSlots::Slot RequestSlots::TryAcquireSlot() {
-  return waiters_.empty() && HasFreeSlot() ? AcquireSlot() : nullptr;
+  return waiters_.empty() && congestion_.IsOpen() && HasFreeSlot() ? AcquireSlot() : nullptr;
 }
 
 void RequestSlots::AwaitSlot(Callback<Slot> done) {
@@ -29,12 +30,7 @@ void RequestSlots::ForgetEndedPauses() {
   while (!pause_end_times_.empty() && pause_end_times_.top() <= now) pause_end_times_.pop();
 }
 
-bool RequestSlots::IsWindowFull() const {
-  return acquired_count_ >= congestion_.GetSize() && congestion_.IsCongested(runtime_.Now());
-}
-
 bool RequestSlots::HasFreeSlot() {
-  if (IsWindowFull()) return false;
   const auto is_below_limit = [this] {
     return acquired_count_ + pause_end_times_.size() < kSlotCount;
   };
@@ -45,22 +41,37 @@ bool RequestSlots::HasFreeSlot() {
 
 RequestSlots::Slot RequestSlots::AcquireSlot() {
   ++acquired_count_;
+  congestion_.AddRequest();
   return Slot(this);
 }
 
 void RequestSlots::ScheduleGrants() {
   if (waiters_.empty() || std::exchange(are_grants_scheduled_, true)) return;
-  runtime_.Defer(guard_.Wrap([this] { GrantSlots(); }));
+  runtime_.Defer(guard_.Wrap([this] {
+    are_grants_scheduled_ = false;
+    GrantSlots();
+  }));
 }
 
 void RequestSlots::GrantSlots() {
-  are_grants_scheduled_ = false;
-  for (; !waiters_.empty() && HasFreeSlot(); waiters_.pop_front()) waiters_.front()(AcquireSlot());
+  while (!waiters_.empty() && HasFreeSlot()) {
+    if (!congestion_.IsOpen()) return congestion_.AwaitFreeWindow(*this);
+    GrantNextSlot();
+  }
   if (waiters_.empty()) return;
-  const TimePoint pause_time =
+  const TimePoint next_time =
       pause_end_times_.empty() ? limited_until_ : std::min(limited_until_, pause_end_times_.top());
-  const TimePoint next_time = IsWindowFull() ? congestion_.congested_until() : pause_time;
   timer_ = runtime_.Schedule(next_time - runtime_.Now(), [this] { ScheduleGrants(); });
+}
+
+void RequestSlots::GrantNextSlot() {
+  waiters_.front()(AcquireSlot());
+  waiters_.pop_front();
+}
+
+void RequestSlots::HandleFreeWindow() {
+  if (!waiters_.empty() && HasFreeSlot()) GrantNextSlot();
+  GrantSlots();
 }
 
 }  // namespace rpstore::client

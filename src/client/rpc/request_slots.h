@@ -15,7 +15,7 @@ namespace rpstore::client {
 //
 // Each pending request and each pause occupies a slot. Slots are unlimited while few groups pause
 // the client, and its link is not congested.
-class RequestSlots {
+class RequestSlots : private CongestionWindow::Waiter {
  public:
   static constexpr std::size_t kSlotCount = 32;
   static constexpr std::size_t kMinLimitingPauseCount = 8;
@@ -25,17 +25,13 @@ class RequestSlots {
   };
   using Slot = std::unique_ptr<RequestSlots, SlotReleaser>;
 
-  explicit RequestSlots(Runtime& runtime) : runtime_(runtime) {}
+  RequestSlots(Runtime& runtime, CongestionWindow& congestion)
+      : runtime_(runtime), congestion_(congestion) {}
 
   // The limit outlasts the pause by `attempt_timeout`, during which slow requests may take all
   // slots.
   void RecordPause(TimePoint end_time, Duration attempt_timeout);
-  // See CongestionWindow.
-  void RecordLoss(NodeId node, TimePoint send_time) {
-    congestion_.RecordLoss(node, send_time, runtime_.Now(), acquired_count_);
-  }
-  void RecordDelivery() { congestion_.RecordDelivery(); }
-  const CongestionWindow& congestion() const { return congestion_; }
+  CongestionWindow& congestion() { return congestion_; }
   // Returns null if no slot is free or others wait for one.
   Slot TryAcquireSlot();
   // Runs `done` from the event loop, in order of the calls.
@@ -43,14 +39,15 @@ class RequestSlots {
 
  private:
   void ForgetEndedPauses();
-  bool IsWindowFull() const;
   bool HasFreeSlot();
   Slot AcquireSlot();
   void ScheduleGrants();
   void GrantSlots();
+  void GrantNextSlot();
+  void HandleFreeWindow() override;
 
   Runtime& runtime_;
-  CongestionWindow congestion_;
+  CongestionWindow& congestion_;
   std::size_t acquired_count_ = 0;
   std::priority_queue<TimePoint, std::vector<TimePoint>, std::greater<>> pause_end_times_;
   TimePoint limited_until_;

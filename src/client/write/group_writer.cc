@@ -302,6 +302,8 @@ TimePoint GroupWriter::WatchForStall(TimePoint now) {
   const TimePoint stall_time =
       caller_.GetFirstLookupTime(attempt) + (has_request ? Duration{} : last_credit_wait_);
   if (now < stall_time) return stall_time;
+  if (requests_.IsAwaitingRetransmission(attempt, now))
+    return now + SharedCallerState::kMinStallThreshold;
   const std::string& key = has_request ? requests_.GetOldestKey() : queue_.front().GetFirstKey();
   const auto handle_answer = [this] {
     --pending_callback_count_;

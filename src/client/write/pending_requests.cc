@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kRouteCheckInterval = std::chrono::seconds(1);
 constexpr Duration kTransferCheckInterval = SharedCallerState::kMinStallThreshold;
+constexpr Duration kMaxSlotTimeAfterLoss = std::chrono::seconds(1);
 
 // One request a second checks its route, and so does that of a group which those keep missing.
 bool TryStartRouteCheck(SharedWriteState& shared, GroupId group, TimePoint now) {
@@ -139,6 +140,15 @@ const std::string& PendingRequests::GetOldestKey() const {
   return request.parts.empty() ? request.expired_key : request.parts.front().GetFirstKey();
 }
 
+bool PendingRequests::IsAwaitingRetransmission(const GroupCaller::Attempt& attempt,
+                                               TimePoint now) const {
+  // The first retransmission is a tail loss probe, which the kernel does not report.
+  constexpr Duration kMaxProbeAge = std::chrono::milliseconds(600);
+  return shared_.slots.congestion().IsLossLikely(attempt.target.id, attempt.send_time) &&
+         (now < attempt.send_time + kMaxProbeAge ||
+          context_.transport->IsUnacknowledgedSince(attempt.target, now));
+}
+
 GroupId PendingRequests::FindCurrentOwner(const Request& request) const {
   if (request.parts.empty()) return request.owner.group;
   return request.parts.front().FindFirstOwner(context_.view).group;
@@ -159,8 +169,19 @@ void PendingRequests::ExpireParts(Request& request, TimePoint now) {
 void PendingRequests::CheckTransfer(Request& request, TimePoint now) {
   GroupCaller::Attempt& attempt = request.attempt;
   request.transfer_check_time = TimePoint::max();
+  if (IsAwaitingRetransmission(attempt, now)) {
+    context_.runtime.HitProbe("client.write_awaits_retransmission");
+    request.transfer_check_time = now + kTransferCheckInterval;
+    attempt.timeout =
+        std::max(attempt.timeout, now - attempt.send_time + 2 * kTransferCheckInterval);
+    // After TCP's backoff, the request hardly uses the link.
+    if (now >= attempt.send_time + kMaxSlotTimeAfterLoss) request.slot = nullptr;
+    return;
+  }
   if (request.parts.empty() || !(context_.transport->IsSendingBacklog(attempt.target) ||
                                  context_.transport->IsReceivingFrame(attempt.target))) {
+    if (shared_.slots.congestion().IsCongested(now))
+      request.transfer_check_time = now + kTransferCheckInterval;
     return;
   }
   context_.runtime.HitProbe("client.write_awaits_transfer");
@@ -272,6 +293,7 @@ void PendingRequests::ParseAnswer(const Request& request, const Result<Incoming>
                         target.address, reply.codes_size(), request.mutation_count);
   }
   if (status.ok()) {
+    RecordDelivery(request.attempt);
     // A forward that got no reply is reported after its timeout, which is no latency. As a sample,
     // it would raise the attempt timeout until a call has no time left for another path.
     if (reply.header().forwards() == 0 ||
@@ -295,6 +317,14 @@ void PendingRequests::ParseAnswer(const Request& request, const Result<Incoming>
   reply.Clear();
   reply.mutable_codes()->Resize(request.mutation_count, ToInteger(status.code()));
   reply.set_message(status.message());
+}
+
+void PendingRequests::RecordDelivery(const GroupCaller::Attempt& attempt) {
+  // TCP's shortest timeout. The check is a system call.
+  constexpr Duration kMinLossLatency = std::chrono::milliseconds(200);
+  const bool is_loss = context_.runtime.Now() - attempt.send_time >= kMinLossLatency &&
+                       context_.runtime.network().CheckPacketLoss();
+  shared_.slots.congestion().RecordReply(attempt.target.id, attempt.send_time, is_loss);
 }
 
 // The leader is reachable, so this is no failure. No backoff is needed either: with the new sample,

@@ -34,6 +34,9 @@ class PendingRequests {
   // These two require size() > 0.
   const GroupCaller::Attempt& GetOldestAttempt() const { return requests_.front().attempt; }
   const std::string& GetOldestKey() const;
+  // Returns whether TCP is repairing a lost packet of `attempt`. A look-up or a resend would then
+  // only add to the losses.
+  bool IsAwaitingRetransmission(const GroupCaller::Attempt& attempt, TimePoint now) const;
   // The end of the latest `retry_after`.
   TimePoint paced_until() const { return paced_until_; }
   bool is_paced() const { return is_paced_; }
@@ -71,6 +74,8 @@ class PendingRequests {
   void HandleAnswer(RequestList::iterator position, const Result<Incoming>& answer);
   // If the call failed, `reply` gets its error for each mutation.
   void ParseAnswer(const Request& request, const Result<Incoming>& answer, wire::WriteReply& reply);
+  // Must run inside the callback of the reply.
+  void RecordDelivery(const GroupCaller::Attempt& attempt);
   void ResendWithNewSample(Request& request, const wire::WriteReply& reply);
   void RecordResult(const Request& request, const wire::WriteReply& reply);
 

@@ -12,10 +12,10 @@ namespace rpstore::client {
 
 // What the writes of one client to all groups share.
 struct SharedWriteState {
-  explicit SharedWriteState(Context& context)
+  SharedWriteState(Context& context, CongestionWindow& congestion)
       : builder(context.runtime, *context.transport),
         throttle(context.runtime, *context.transport, builder.client_id(), clocks),
-        slots(context.runtime),
+        slots(context.runtime, congestion),
         callers(context, slots) {}
 
   RequestBuilder builder;

@@ -12,7 +12,8 @@ namespace rpstore::client {
 // its deadline passes.
 class Writer final : private WriteDispatcher {
  public:
-  explicit Writer(Context& context) : context_(context) {}
+  Writer(Context& context, CongestionWindow& congestion)
+      : context_(context), shared_(context, congestion) {}
 
   // First waits until the client is bound to its cluster. See ClientCore::Write for
   // `caller_deadline`.
@@ -76,7 +77,7 @@ class Writer final : private WriteDispatcher {
   void HandleTimer();
 
   Context& context_;
-  SharedWriteState shared_{context_};
+  SharedWriteState shared_;
   std::size_t pending_bytes_ = 0;
   std::size_t small_pending_bytes_ = 0;  // The part of it that belongs to small calls.
   TimePoint next_eviction_time_;

@@ -8,6 +8,7 @@ namespace {
 // Nearly half of a contended core: clients send costlier, relayed writes until they are connected.
 // Any increment keeps the thread out of the load signal.
 constexpr int kNiceIncrement = 1;
+constexpr std::size_t kMinBacklogSteps = 16;
 
 }  // namespace
 
@@ -23,6 +24,11 @@ void HandshakeWorker::AddStep(std::shared_ptr<Handshake> handshake, bool continu
         .push_back({std::move(handshake), std::move(done)});
   }
   pool_->Submit([this] { RunNextStep(); }, nullptr);
+}
+
+bool HandshakeWorker::HasBacklog() {
+  const std::lock_guard lock(mutex_);
+  return continuing_steps_.size() + first_steps_.size() >= kMinBacklogSteps;
 }
 
 HandshakeWorker::Step HandshakeWorker::TakeNextStep() {

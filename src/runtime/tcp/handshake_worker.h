@@ -33,6 +33,7 @@ class HandshakeWorker {
   // `continues_handshake` runs before those that would begin one, so that work already done is not
   // lost to a timeout.
   void AddStep(std::shared_ptr<Handshake> handshake, bool continues_handshake, Task done);
+  bool HasBacklog();
   // Call once the event loop will not run again.
   void StopThread() { pool_.reset(); }
 

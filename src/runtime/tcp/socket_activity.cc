@@ -1,13 +1,15 @@
 #include "runtime/tcp/socket_activity.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>  // The C library's tcp_info lacks the later fields.
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace rpstore {
 namespace {
+
+constexpr int kEstablishedState = 1;  // TCP_ESTABLISHED of <netinet/tcp.h>.
 
 tcp_info ReadTcpInfo(int descriptor) {
   tcp_info info{};
@@ -34,10 +36,16 @@ bool IsRetransmitting(int descriptor) {
   return info.tcpi_retransmits > 0 || info.tcpi_probes > 0;
 }
 
+int CountLostPackets(int descriptor) {
+  const tcp_info info = ReadTcpInfo(descriptor);
+  return static_cast<int>(info.tcpi_total_retrans - info.tcpi_dsack_dups);
+}
+
 SocketActivity GetSocketActivity(int descriptor) {
   const tcp_info info = ReadTcpInfo(descriptor);
   return {std::chrono::milliseconds(info.tcpi_last_data_recv),
-          std::chrono::milliseconds(info.tcpi_last_data_sent), info.tcpi_state != TCP_ESTABLISHED};
+          std::chrono::milliseconds(info.tcpi_last_data_sent),
+          info.tcpi_state != kEstablishedState};
 }
 
 Duration GetRoundTripTime(int descriptor) {

@@ -21,6 +21,8 @@ Duration GetRoundTripTime(int descriptor);
 bool HasMovingBacklog(int descriptor);
 // Returns whether a retransmission or a window probe awaits its acknowledgment.
 bool IsRetransmitting(int descriptor);
+// Returns the retransmissions, less those that the peer has reported as duplicates.
+int CountLostPackets(int descriptor);
 
 // A new connection acknowledges each of its first packets at once. This lets the answers carry
 // those acknowledgments. Call it before connecting, or on the listening socket.

@@ -29,6 +29,9 @@ class TcpNetwork final : public Network {
   std::unique_ptr<Connection> Connect(const std::string& address) override;
   void ResolveAddress(const std::string& address, Callback<std::vector<std::string>> done) override;
   TimePoint GetArrivalTime() const override { return context_.arrival_time; }
+  bool CheckPacketLoss() override {
+    return context_.receiving_stream != nullptr && context_.receiving_stream->CheckPacketLoss();
+  }
   Duration GetArrivalUncertainty() const override { return context_.arrival_uncertainty; }
   bool HasUnreadInput() const override { return context_.poller.HasUnreadSockets(); }
   std::size_t GetUnsentBytes() const override { return context_.unsent_bytes; }
@@ -38,6 +41,7 @@ class TcpNetwork final : public Network {
     return context_.tls ? context_.tls->revocations() : nullptr;
   }
   HandshakeCounts GetHandshakeCounts() const override { return context_.handshake_counts; }
+  bool HasHandshakeBacklog() const override { return context_.handshakes.HasBacklog(); }
   bool UsesTls() const override { return context_.tls != nullptr; }
 
   // Call once the event loop will not run again.

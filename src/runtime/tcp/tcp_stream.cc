@@ -173,6 +173,7 @@ void TcpStream::StartTransfer() {
   }
   state_ = State::kOpen;
   deadline_timer_ = nullptr;
+  if (!accepted_) lost_packet_count_ = CountLostPackets(descriptor_);
   context_.tls ? StartHandshake() : ScheduleFlush();
 }
 
@@ -300,9 +301,11 @@ SocketPoller::ReadResult TcpStream::ReceiveBytes() {
   if (!context_.received_frames.empty() && !may_have_more && reader_.GetBufferBytes() == 0) {
     wait_start_time_.reset();
   }
+  context_.receiving_stream = this;
   for (Slice& frame : context_.received_frames) {
     if (state_ == State::kOpen) on_frame_(std::move(frame));
   }
+  context_.receiving_stream = nullptr;
   context_.received_frames.clear();
   if (!status.ok()) FailReception(status);
   return {static_cast<std::size_t>(count), may_have_more};
@@ -436,6 +439,11 @@ bool TcpStream::HasIncompleteFrame() const {
 bool TcpStream::IsReceivingFrame() const {
   constexpr Duration kMaxPacketGap = std::chrono::milliseconds(600);  // Outlasts a retransmission.
   return HasIncompleteFrame() && GetSocketActivity(descriptor_).receive_age < kMaxPacketGap;
+}
+
+bool TcpStream::CheckPacketLoss() {
+  const int previous_count = std::exchange(lost_packet_count_, CountLostPackets(descriptor_));
+  return lost_packet_count_ > previous_count;
 }
 
 void TcpStream::TrackUnsentBytes() {

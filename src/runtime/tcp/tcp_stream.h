@@ -42,6 +42,7 @@ struct TcpContext {
   std::unique_ptr<char[]> ciphertext_scratch =
       std::make_unique_for_overwrite<char[]>(kScratchBytes);
   std::vector<Slice> received_frames;
+  TcpStream* receiving_stream = nullptr;  // Set during the callbacks of those frames.
   // The total size of the incomplete frames of accepted connections.
   std::size_t incomplete_frame_bytes = 0;
   std::list<TcpStream*> incomplete_frame_streams;  // Least recently read first.
@@ -83,6 +84,7 @@ class TcpStream final : public SocketPoller::Socket,
 
   std::size_t GetQueuedBytes() const { return plaintext_queue_.size() + socket_queue_.size(); }
   bool IsReceivingFrame() const;
+  bool CheckPacketLoss();
   TimePoint last_transfer_time() const { return last_transfer_time_; }
   Role GetPeerRole() const {
     if (!context_.tls) return Role::kNode;
@@ -167,6 +169,7 @@ class TcpStream final : public SocketPoller::Socket,
   TimePoint last_transfer_time_ = TimePoint::min();  // Outbound only.
   std::list<TcpSocket> connecting_sockets_;
   int connect_attempt_count_ = 0;
+  int lost_packet_count_ = 0;  // At the last check, or when the connection was established.
   std::unique_ptr<Timer> address_timer_;
   std::optional<int> high_descriptor_;  // A duplicate of `descriptor_`, or -1 if that failed.
   std::string peer_address_;

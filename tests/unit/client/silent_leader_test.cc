@@ -54,7 +54,8 @@ TEST_F(SilentLeaderTest, NonMemberIsAskedAtOnceIfAllMembersAreUnreachable) {
 }
 
 TEST_F(SilentLeaderTest, LookupStartsEarlyIfTheLeaderWasSilentInAnotherGroup) {
-  RequestSlots slots(context_.runtime);
+  CongestionWindow congestion(context_.runtime);
+  RequestSlots slots(context_.runtime, congestion);
   SharedCallerState shared(context_, slots);
   GroupCaller caller(context_, shared, route_.group);
   const GroupCaller::Attempt attempt = caller.PlanAttempt(/*is_direct=*/true, runtime_.Now());
@@ -65,7 +66,8 @@ TEST_F(SilentLeaderTest, LookupStartsEarlyIfTheLeaderWasSilentInAnotherGroup) {
 }
 
 TEST_F(SilentLeaderTest, ClientWhoseOwnThreadIsLateWaitsLongerUntilItHasRecovered) {
-  RequestSlots slots(runtime_);
+  CongestionWindow congestion(runtime_);
+  RequestSlots slots(runtime_, congestion);
   SharedCallerState shared(context_, slots);
   GroupCaller caller(context_, shared, route_.group);
   GroupCaller::Attempt attempt = caller.PlanAttempt(/*is_direct=*/true, runtime_.Now());
