@@ -120,7 +120,10 @@ void IndexFetcher::FetchTable() {
                                 reply.checksum() == ComputeChecksum(answer->attachment.view()) &&
                                 table.ParseFromArray(answer->attachment.data(),
                                                      static_cast<int>(answer->attachment.size()));
-          if (is_valid) ApplyTable(table);
+          if (is_valid) {
+            summaries_.SetFirstNode(node);
+            ApplyTable(table);
+          }
           done(is_valid);
         });
   };

@@ -9,6 +9,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kFetchTimeout = 5s;
+// The second request completes a small index if the node had no copy at the first.
+constexpr int kMaxRequestsToFirstNode = 2;
 constexpr Duration kSuspensionTime = 2s;
 constexpr Duration kMinPassInterval = 2s;  // A contact's copies are not fresher than this.
 // Without a move for this long, buckets move too rarely for the refreshes of a reader to pay off.
@@ -99,14 +101,26 @@ wire::SummaryRequest SummaryFetcher::BuildRequest() {
   return request;
 }
 
+// Writes would wait for the contact's handshake, which a busy node postpones. Later requests avoid
+// `first_node_`, which is a seed, since all clients may have the same few.
+Peer SummaryFetcher::ChooseNode() {
+  if (request_count_ >= kMaxRequestsToFirstNode ||
+      context_.health.GetSuspicion(first_node_) > Suspicion::kSlow) {
+    return context_.view.ChooseContact(GroupId{}, RetryState());
+  }
+  ++request_count_;
+  return first_node_;
+}
+
 void SummaryFetcher::SendRequest() {
   has_reply_ = false;
+  const Peer first = ChooseNode();
   // It expires with the look-up, so that only one reply advances the pass.
   auto request = std::make_shared<const wire::SummaryRequest>(BuildRequest());
-  auto send = [this, request = std::move(request), retry = RetryState()](
-                  int /*attempt*/, Callback<bool> done) mutable {
+  auto send = [this, request = std::move(request), first, retry = RetryState()](
+                  int attempt, Callback<bool> done) mutable {
     context_.runtime.HitProbe("client.summary_fetched");
-    const Peer node = context_.view.ChooseContact(GroupId{}, retry);
+    const Peer node = attempt == 0 ? first : context_.view.ChooseContact(GroupId{}, retry);
     // Otherwise each later request would first wait for the same contact.
     if (!retry.failed_peers.empty())
       context_.health.SuspectNode(retry.failed_peers.back(), Suspicion::kSlow);
@@ -122,8 +136,7 @@ void SummaryFetcher::SendRequest() {
           done(is_valid);
         });
   };
-  const bool needs_handshake =
-      context_.transport->NeedsTlsHandshake(context_.view.ChooseContact(GroupId{}, RetryState()));
+  const bool needs_handshake = context_.transport->NeedsTlsHandshake(first);
   lookup_.AddWaiter([this] { FinishRequest(); });
   lookup_.Start(context_.runtime, *context_.transport, latency_.GetHedgeDelay(needs_handshake),
                 std::move(send));

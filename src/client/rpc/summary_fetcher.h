@@ -20,6 +20,8 @@ class SummaryFetcher {
  public:
   SummaryFetcher(Context& context, FetchLatency& latency) : context_(context), latency_(latency) {}
 
+  // The first requests go to `node`, to which the client already has a connection.
+  void SetFirstNode(const Peer& node) { first_node_ = node; }
   // Fetches the chunk of `key`, unless fetches have just failed. Returns whether it is on its way.
   bool RequestKey(std::string_view key, bool needs_history, bool is_read);
   // Runs `done` once no fetch for `key` is pending, which may be inline.
@@ -40,6 +42,7 @@ class SummaryFetcher {
   void RefreshIfDue(std::size_t event_count, std::size_t events_per_request);
   void ScheduleRequest();
   wire::SummaryRequest BuildRequest();
+  Peer ChooseNode();
   void SendRequest();
   void ApplyReply(const wire::SummaryRequest& request, const wire::SummaryReply& reply);
   void FinishRequest();
@@ -48,6 +51,8 @@ class SummaryFetcher {
   FetchLatency& latency_;
   std::map<std::string, Miss, std::less<>> misses_;  // By key.
   HedgedLookup lookup_;
+  Peer first_node_;
+  int request_count_ = 0;  // To `first_node_`.
   bool is_scheduled_ = false;
   bool has_reply_ = false;  // To the latest request.
   TimePoint suspended_until_ = TimePoint::min();
