@@ -8,9 +8,12 @@ Forty such clients [deposed leaders](bugs/route-list-scans-depose-leaders.md).
 ## Decision
 
 - **A request has at most 128 intervals or 32 KiB of bounds.** The client starts another request, so the round trips still overlap. A node leaves out the rest of a larger request, and then gives no read position, which would have to hold for all intervals.
-- **A request reads eight parts at once, and the others in steps of `ReadScheduler`.** One with over 32 intervals also starts there. So the scan of one route passes no queue.
+- **A request reads eight parts at once, and the others in steps of `ReadScheduler`.** One with over 32 intervals or buckets, or a large query, also starts there. So the scan of one route passes no queue.
+- **A request pins at most 1,024 buckets,** which is what its reply can describe.
+- **A list has at most 64 misses pending,** and each counts towards a bulk look-up.
 - **The scheduler runs for a time slice in each loop iteration.** Connections take turns, so a scan of 20 buckets does not wait for others' lists. The steps of a closed connection are dropped, and a request past its deadline is answered with what it has.
-- **The queue holds half as many requests as a node may execute,** so lists cannot take the executions of small scans. Its wait does not count as a delayed read, which would make small writes yield.
+- **Wide and filtered requests have a limit of executions of their own,** so they cannot take those of small scans. The scheduler's wait does not count as a delayed read, which would make small writes yield.
+- **A full queue refuses nothing.** The request then reads one part and is answered. A first version refused it, which failed a single client's list with 32 conditions on an idle cluster.
 
 ## Rejected without building
 

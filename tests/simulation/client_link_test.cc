@@ -123,19 +123,30 @@ TEST_F(SlowLinkTest, StreamOfSmallAndLargeValuesSucceeds) {
   }
 }
 
-TEST_F(SlowLinkTest, ManyConcurrentStreamsSucceed) {
-  constexpr int kStreamCount = 30;
-  SetClientBandwidth(2);
-  int ended_count = 0;
-  int failed_count = 0;
-  for (int count = 0; count < kStreamCount; ++count) {
-    client->StartScanStream({}, {}, [&](const ScanEnd& end) {
-      ++ended_count;
-      if (!end.status.ok()) ++failed_count;
-    });
+class ConcurrentStreamsTest : public SlowLinkTest {
+ protected:
+  // Starts `stream_count` streams at once, and returns the first error.
+  Status RunStreams(int stream_count) {
+    SetClientBandwidth(2);
+    for (int count = 0; count < stream_count; ++count)
+      client->StartScanStream({}, {},
+                              [this](const ScanEnd& end) { statuses_.push_back(end.status); });
+    EXPECT_TRUE(cluster.world().RunUntil(
+        [&] { return std::ssize(statuses_) == stream_count || !FindFirstError(statuses_).ok(); },
+        10min));
+    return FindFirstError(statuses_);
   }
-  ASSERT_TRUE(cluster.world().RunUntil([&] { return ended_count == kStreamCount; }, 10min));
-  EXPECT_KNOWN_BUG("concurrent-streams-fail-on-slow-link", failed_count == 0);
+
+ private:
+  std::vector<Status> statuses_;
+};
+
+TEST_F(ConcurrentStreamsTest, ThirtySucceedOnASlowLink) {
+  EXPECT_EQ(RunStreams(30).ToString(), "ok");
+}
+
+TEST_F(ConcurrentStreamsTest, HundredsSucceedOnASlowLink) {
+  EXPECT_KNOWN_BUG("concurrent-streams-fail-on-slow-link", RunStreams(300).ok());
 }
 
 // The client has streamed all records over a fast link.

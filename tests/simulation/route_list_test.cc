@@ -3,9 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "base/key_route.h"
+#include "index/adjustment_builder.h"
 #include "protocol/interval_counter.h"
 #include "protocol/query_coding.h"
 #include "routing/wire_conversion.h"
+#include "server/admission/execution_limiter.h"
+#include "server/requests/scan_extent.h"
 #include "simulation/harness/scenario_steps.h"
 
 namespace rpstore {
@@ -101,6 +104,56 @@ TEST_F(RouteListTest, ClientDividesAListIntoRequestsThatANodeAnswersWhole) {
   EXPECT_EQ(result->records.size(), kRouteCount);
   EXPECT_GE(result->stats.requests, kRouteCount / kMaxIntervalCount);
   EXPECT_EQ(world_.GetProbeCount("client.gap_requested"), 0);
+}
+
+TEST_F(RouteListTest, NewClientKeepsFewMissesOfAListPending) {
+  std::vector<std::string> routes(kRouteCount);
+  for (int index = 0; index < kRouteCount; ++index) routes[index] = MakeRoute(index);
+  SimClient& client = cluster_.AddClient();
+  const ScanStats stats = client.Scan({.routes = RouteSelection{routes}}).value().stats;
+  EXPECT_EQ(stats.records, kRouteCount);
+  EXPECT_LT(stats.requests, 100);
+}
+
+// The requests wait for a barrier while its quorum is paused.
+TEST_F(RouteListTest, FilteredScansLeaveTheExecutionsOfPlainOnes) {
+  cluster_.machine(1).Pause();
+  cluster_.machine(2).Pause();
+  wire::ScanRequest request = MakeRequest(1);
+  request.mutable_header()->set_timeout_ms(1000);
+  for (int count = 0; count < ExecutionLimiter::kMaxExecutions + 100; ++count)
+    SendRequest(request, [](const Result<Incoming>&) {});
+  world_.ScheduleAction(100ms, [this] {
+    cluster_.machine(1).Resume();
+    cluster_.machine(2).Resume();
+  });
+  request.clear_query();
+  EXPECT_EQ(AwaitReply(request).pieces(0).message(), "");
+}
+
+TEST(ManyBucketScanTest, RequestPinsAtMostAsManyBucketsAsItsReplyCanDescribe) {
+  SimCluster cluster(
+      {.settings = {{"bucket-capacity", "4KiB"}}, .configure_node = UseDefaultLimits});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& client = cluster.AddClient({.timeout = 1min});
+  constexpr std::size_t kRecordCount = 1500;
+  ASSERT_TRUE(PutRecords(client, {.record_count = kRecordCount, .value_bytes = 2500}).ok());
+  std::array<BucketGroup*, 1> groups{};
+  ASSERT_TRUE(cluster.world().RunUntil([&] {
+    groups[0] = cluster.FindLeader("key");
+    return groups[0] != nullptr &&
+           groups[0]->ListBuckets(KeyRange::All(), 1200, /*reverse=*/false).size() == 1200;
+  }));
+  for (const bool reverse : {false, true}) {
+    std::vector<KeyRegion> regions = {{{"", "a"}}, {{"b", "x"}}, {{"y", GetEndKey()}}};
+    RemoveExcessBuckets(groups, reverse, regions);
+    ASSERT_EQ(regions.size(), 2);
+    EXPECT_EQ(groups[0]->ListBuckets(regions[reverse ? 0 : 1].range, SIZE_MAX, reverse).size(),
+              kMaxDescriptorsPerMessage - 1);
+    const std::uint64_t step_count = cluster.world().GetProbeCount("admission.read_step_queued");
+    EXPECT_EQ(cluster.AddClient().Scan({.reverse = reverse}).value().records.size(), kRecordCount);
+    EXPECT_GT(cluster.world().GetProbeCount("admission.read_step_queued"), step_count);
+  }
 }
 
 }  // namespace

@@ -12,6 +12,9 @@ namespace {
 constexpr std::uint64_t kMinOperationsOfEstablishedClient = 8;
 constexpr std::size_t kMaxRequests = 512;
 constexpr std::size_t kMaxRequestsOfSmallScan = 32;
+// Each range of a list that the image lacks takes a request, and the first replies often teach the
+// owners of the others.
+constexpr std::size_t kMaxMissesOfLongList = 64;
 constexpr std::size_t kMinReplyBytes = std::size_t{64} << 10;
 constexpr std::size_t kMaxReplyBytes = std::size_t{768} << 10;
 // Divides 50,000 typical records into six stripes, which two or three replicas share evenly.
@@ -46,6 +49,7 @@ ScanFetcher::ScanFetcher(Context& context, ScanCoverage& coverage, ScanReplyHand
       stats_(stats),
       options_(std::move(options)),
       is_client_established_(context.stats.operations >= kMinOperationsOfEstablishedClient),
+      is_long_list_(coverage.size() > kMaxMissesOfLongList),
       on_change_(std::move(on_change)),
       planner_(coverage, context.view, context.reads.replicas, is_client_established_,
                options_.has_limit, context.runtime.random()()),
@@ -62,10 +66,12 @@ bool ScanFetcher::ExpectsEmptyReply(bool is_stripe) const {
 }
 
 bool ScanFetcher::HasRoomForRequest(bool is_stripe) const {
+  if (is_long_list_ && planner_.pending_miss_count() >= kMaxMissesOfLongList) return false;
   if (ExpectsEmptyReply(is_stripe))
     return requests_.size() + planner_.planned_count() < kMaxRequestsForEmptyReplies;
   const TransferWindow& window = context_.reads.stream_transfers;
-  const std::size_t max_count = std::min(kMaxRequests, budget_->capacity_bytes() / kMinReplyBytes);
+  const std::size_t max_count = std::min(
+      kMaxRequests, budget_->capacity_bytes() / context_.reads.reply_sizes.min_reply_bytes());
   return requests_.size() + planner_.planned_count() < max_count &&
          (!options_.is_stream ||
           (planner_.planned_count() + 1) * window.min_reply_bytes() <= window.GetAvailableBytes());
@@ -157,6 +163,22 @@ wire::ScanRequest ScanFetcher::BuildMessage(const PlannedRequest& plan, std::uin
   return message;
 }
 
+// A node sends whole blocks for a bound on the bytes, but exactly the records of a small limit.
+void ScanFetcher::LimitToLinkShare(wire::ScanRequest& message) const {
+  constexpr double kTypicalRecordBytes = 256;
+  constexpr double kMaxExactLimit = 128;
+  const auto share_bytes = context_.reads.stream_transfers.FindReducedShareBytes();
+  if (!share_bytes) return;
+  context_.runtime.HitProbe("client.stream_share_reduced");
+  const ScanCoverage::PieceEstimate& estimate = coverage_.estimate();
+  const double record_bytes =
+      estimate.record_count > 0 ? estimate.raw_bytes / estimate.record_count : kTypicalRecordBytes;
+  const auto limit = static_cast<std::uint64_t>(
+      std::clamp(static_cast<double>(*share_bytes) / record_bytes, 1.0, kMaxExactLimit));
+  if (message.limit() == 0 || limit < message.limit()) message.set_limit(limit);
+  message.clear_stripe_bytes();
+}
+
 // A forwarded reply is sent by up to three nodes, and a hedge of it reaches the same owner. The
 // n-th one therefore gets an n-th of the bytes, and the owner sends the rest directly.
 void ScanFetcher::LimitForwardedReply(const PlannedRequest& plan, wire::ScanRequest& message) {
@@ -190,17 +212,26 @@ std::shared_ptr<TermCheck> ScanFetcher::PrepareTermCheck(const PlannedRequest& p
 
 void ScanFetcher::SendRequest(PlannedRequest plan, wire::ScanRequest message,
                               absl::flat_hash_set<NodeId>& recipients) {
+  const bool uses_link = options_.is_stream && !ExpectsEmptyReply(plan.is_stripe);
+  const bool has_next_records =
+      uses_link && plan.regions.front().Overlaps(coverage_.front().region);
+  if (has_next_records) LimitToLinkShare(message);
   std::shared_ptr<TermCheck> term_check = PrepareTermCheck(plan, message, recipients);
   LimitForwardedReply(plan, message);
   // Not after the reply: in an overload, the clients whose reads fail would keep missing.
-  if (plan.id == 1 && plan.is_miss)
+  if (plan.is_miss && (plan.id == 1 || is_long_list_))
     context_.resolver.RecordReadMiss(plan.regions.front().range.low);
   ++stats_.counters().requests;
   has_used_budget_ = true;
   PendingRequest& request = requests_[plan.id];
-  if (!plan.is_repeated) request.reservation = budget_->Reserve(message.max_bytes());
-  if (options_.is_stream && !ExpectsEmptyReply(plan.is_stripe))
-    request.transfer = context_.reads.stream_transfers.Reserve(message.max_bytes());
+  request.max_bytes = std::max<std::size_t>(message.max_bytes(), kMinReplyBytes);
+  ReadState& reads = context_.reads;
+  if (!plan.is_repeated) {
+    request.reservation =
+        budget_->Reserve(std::max(request.max_bytes, reads.reply_sizes.min_reply_bytes()));
+  }
+  if (has_next_records) request.stream_token = reads.stream_transfers.CountStream(plan.is_repeated);
+  if (uses_link) request.transfer = reads.stream_transfers.Reserve(message.max_bytes());
   request.call = std::make_shared<ScanCall>(context_, std::move(plan), std::move(term_check));
   request.call->Send(message, options_.timeout, reply_guard_.Wrap([this](const auto&... outcome) {
     HandleOutcome(outcome...);
@@ -227,11 +258,16 @@ void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,
     stats_.timeline().AttributeReply(times, reply, now);
     if (plan.is_stripe) planner_.RecordStripeReply(plan.target.id, times.send_time, now);
     recent_reply_bytes_ = (3 * recent_reply_bytes_ + attachment.size()) / 4;
+    // Whole blocks take any reply a little beyond its bound.
+    if (entry)
+      context_.reads.reply_sizes.RecordReply(attachment.size(), 2 * entry.mapped().max_bytes);
     if (transfer) {
+      const auto node_time = std::chrono::microseconds(
+          std::int64_t{reply.queue_time_us()} + reply.barrier_time_us() + reply.read_time_us());
       // The reply to a filter may have no block, and then only its other bytes open the window.
       context_.reads.stream_transfers.RecordReply(
           transfer, attachment.size() + (options_.HasNodeFilter() ? reply.ByteSizeLong() : 0),
-          times.reply_time - times.send_time, options_.timeout);
+          times.reply_time - times.send_time, node_time, options_.timeout);
     }
     replies_.HandleReply(plan, reply, attachment);
   } else if (entry) {
@@ -261,6 +297,7 @@ void ScanFetcher::HedgeSlowRequests(TimePoint now, TimePoint deadline) {
 }
 
 void ScanFetcher::CancelRequests() {
+  for (const auto& [id, request] : requests_) planner_.FinishRequest(request.call->plan());
   requests_.clear();
   reply_guard_.CancelAll();
 }

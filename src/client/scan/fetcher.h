@@ -62,6 +62,7 @@ class ScanFetcher {
   bool ExpectsEmptyReply(bool is_stripe) const;
   wire::ScanRequest BuildMessage(const PlannedRequest& plan, std::uint64_t record_limit,
                                  std::size_t max_bytes, bool asks_for_stripes) const;
+  void LimitToLinkShare(wire::ScanRequest& message) const;
   void LimitForwardedReply(const PlannedRequest& plan, wire::ScanRequest& message);
   // Adds the claims to `message`. Returns null unless `plan` has a leader read.
   std::shared_ptr<TermCheck> PrepareTermCheck(const PlannedRequest& plan,
@@ -78,6 +79,7 @@ class ScanFetcher {
   ScanStatsCollector& stats_;
   const Options options_;
   const bool is_client_established_;
+  const bool is_long_list_;  // Of ranges, such as routes.
   Task on_change_;
   RequestPlanner planner_;
   ScanHedger hedger_{context_, planner_,         replies_,

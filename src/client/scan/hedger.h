@@ -13,7 +13,10 @@ namespace rpstore::client {
 struct PendingRequest {
   std::shared_ptr<ScanCall> call;
   ReadBudget::Reservation reservation;
-  TransferWindow::Reservation transfer;  // Only for a stream.
+  std::size_t max_bytes = 0;  // Of the message.
+  // Only for a stream.
+  TransferWindow::Reservation transfer;
+  std::shared_ptr<char> stream_token;
 
   // Owned by ScanHedger. No hedge of that kind is due earlier, unless another request ends.
   TimePoint early_hedge_time = TimePoint::max();

@@ -156,6 +156,7 @@ PlannedRequest& RequestPlanner::AddToRequest(const ScanSegment& segment, const O
   if (request == nullptr) {
     if (is_joinable) joinable_indexes_[target.id] = requests_.size();
     if (history.is_stripe) ++replica_states_[target.id].pending_stripe_count;
+    if (is_miss) ++pending_miss_count_;
     requests_.push_back({next_request_id_++, target, owner.epoch, is_miss, history.is_stripe});
     request = &requests_.back();
     request->group = owner.group;
@@ -190,6 +191,7 @@ void RequestPlanner::ResumeStripes(NodeId node) { --replica_states_[node].suspen
 
 void RequestPlanner::FinishRequest(const PlannedRequest& request, bool is_redirected) {
   if (request.is_stripe) --replica_states_[request.target.id].pending_stripe_count;
+  if (request.is_miss) --pending_miss_count_;
   if (is_redirected) ++redirect_count_;
 }
 

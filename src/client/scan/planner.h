@@ -75,6 +75,8 @@ class RequestPlanner {
   void SuspendStripes(NodeId node);
   void ResumeStripes(NodeId node);
   std::size_t planned_count() const { return requests_.size(); }
+  // Includes those of the current round.
+  std::size_t pending_miss_count() const { return pending_miss_count_; }
 
  private:
   struct ReplicaState {
@@ -102,6 +104,7 @@ class RequestPlanner {
   const std::uint64_t rotation_;
   std::uint64_t next_request_id_ = 1;
   std::uint64_t redirect_count_ = 0;
+  std::size_t pending_miss_count_ = 0;
   absl::flat_hash_map<NodeId, ReplicaState> replica_states_;
 
   // Of the current round.

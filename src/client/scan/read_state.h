@@ -4,6 +4,7 @@
 #include "client/scan/hedge_policy.h"
 #include "client/scan/read_budget.h"
 #include "client/scan/replica_selector.h"
+#include "client/scan/reply_size_estimator.h"
 #include "client/scan/reporter.h"
 #include "client/scan/transfer_window.h"
 
@@ -27,6 +28,8 @@ struct ReadState {
   // A scan uses the first until it turns out large, so small ones never wait for large ones.
   ReadBudget small_scan_budget;
   ReadBudget large_scan_budget;
+  // What a request reserves of those at least. A higher start would let few scans fill them.
+  ReplySizeEstimator reply_sizes{ReplySizeEstimator::kMinBytes};
   // What the workers are decoding. A reply can decode to many times the size that it reserved.
   ReadBudget decode_budget;
   // What streams have read ahead of their consumers. Nothing waits for it: once stalled consumers

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
+#include "client/scan/reply_size_estimator.h"
 #include "runtime/runtime.h"
 
 namespace rpstore::client {
@@ -11,7 +13,7 @@ namespace rpstore::client {
 // not arrive in time.
 class TransferWindow {
  public:
-  static constexpr std::size_t kMinBytes = std::size_t{64} << 10;
+  static constexpr std::size_t kMinBytes = ReplySizeEstimator::kMinBytes;
   static constexpr std::size_t kInitialBytes = 4 * kMinBytes;
 
   struct Releaser {
@@ -23,12 +25,18 @@ class TransferWindow {
   using Reservation = std::unique_ptr<TransferWindow, Releaser>;
 
   std::size_t GetAvailableBytes() const;
-  // Returns how large a reply to a request for kMinBytes may be, since it has a whole record.
-  std::size_t min_reply_bytes() const { return min_reply_bytes_; }
+  std::size_t min_reply_bytes() const { return reply_sizes_.min_reply_bytes(); }
   [[nodiscard]] Reservation Reserve(std::size_t max_bytes);
-  // `timeout` is that of the stream.
+  // The request for a stream's next records never waits for the window. Hold the result while that
+  // request is pending.
+  [[nodiscard]] std::shared_ptr<char> CountStream(bool is_retry) const {
+    return is_retry ? retry_token_ : stream_token_;
+  }
+  // Returns the size of such a request if the link cannot carry kMinBytes for each stream.
+  std::optional<std::size_t> FindReducedShareBytes() const;
+  // `node_time` is the part of `latency` that the node reports. `timeout` is that of the stream.
   void RecordReply(const Reservation& reservation, std::size_t size_bytes, Duration latency,
-                   Duration timeout);
+                   Duration node_time, Duration timeout);
   // Call it when a stream times out. Its late replies are never recorded, so nothing else would
   // show that the link has become slower.
   void ResetCapacity() { capacity_bytes_ = kMinBytes; }
@@ -37,7 +45,13 @@ class TransferWindow {
   std::size_t capacity_bytes_ = kInitialBytes;
   std::size_t requested_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
-  std::size_t min_reply_bytes_ = 2 * kInitialBytes;
+  ReplySizeEstimator reply_sizes_{2 * kInitialBytes};
+  const std::shared_ptr<char> stream_token_ = std::make_shared<char>();
+  const std::shared_ptr<char> retry_token_ = std::make_shared<char>();
+  // Retries do not count while replies are prompt, since their ranges may be unreachable.
+  bool are_replies_prompt_ = false;
+  // The nodes delayed the latest late reply. Smaller requests would add to their load.
+  bool are_nodes_slow_ = false;
 };
 
 }  // namespace rpstore::client

@@ -30,13 +30,15 @@ void ReadAdmission::AdmitRead(Read read) {
   const std::uint64_t connection_id = read.reply_token.connection_id;
   if (!waiting_reads_.contains(connection_id) && TryStartRead(read)) return;
   std::deque<Read>& reads = waiting_reads_[connection_id];
-  if (reads.size() >= kMaxWaitingReadsPerConnection) {
+  if (reads.size() >= kMinWaitingReadsPerConnection &&
+      waiting_read_count_ >= kMaxWaitingReadsPerConnection) {
     return read.start(MakeError(StatusCode::kOverloaded,
                                 "{} reads wait until this client has received earlier replies",
                                 reads.size()));
   }
   runtime_.HitProbe("admission.read_delayed");
   reads.push_back(std::move(read));
+  ++waiting_read_count_;
   ScheduleRetries();
 }
 
@@ -101,7 +103,7 @@ void ReadAdmission::RetryWaitingReads() {
     read = TryStartLargeRead(*read) ? waiting_large_reads_.erase(read) : std::next(read);
   }
   for (auto& [connection_id, reads] : waiting_reads_) {
-    while (!reads.empty() && TryStartRead(reads.front())) reads.pop_front();
+    for (; !reads.empty() && TryStartRead(reads.front()); --waiting_read_count_) reads.pop_front();
   }
   std::erase_if(waiting_reads_, [](const auto& entry) { return entry.second.empty(); });
   if (waiting_reads_.empty() && waiting_large_reads_.empty()) retry_timer_ = nullptr;

@@ -17,7 +17,10 @@ namespace rpstore {
 class ReadAdmission {
  public:
   static constexpr std::uint64_t kShortReplyBytes = std::uint64_t{64} << 10;
-  static constexpr std::size_t kMaxWaitingReadsPerConnection = 256;
+  // What a client with the default read budget may have pending. While the node has as many waiting
+  // reads in all, a connection gets only the minimum.
+  static constexpr std::size_t kMaxWaitingReadsPerConnection = 1024;
+  static constexpr std::size_t kMinWaitingReadsPerConnection = 256;
   // Small writes yield until kPromptReadsPerDelayedRead consecutive reads have met this delay,
   // which is thus a p99.
   static constexpr Duration kTargetReadDelay = std::chrono::milliseconds(50);
@@ -74,6 +77,7 @@ class ReadAdmission {
   std::uint64_t prompt_read_count_ = kPromptReadsPerDelayedRead;  // Since the last delayed read.
   TimePoint contention_end_time_;
   std::map<std::uint64_t, std::deque<Read>> waiting_reads_;  // By connection.
+  std::size_t waiting_read_count_ = 0;                       // In `waiting_reads_`.
   std::list<Read> waiting_large_reads_;
   std::unique_ptr<Timer> retry_timer_;  // Set while a read waits.
 };

@@ -14,15 +14,17 @@ constexpr int kMaxStepsPerSlice = 32;
 
 }  // namespace
 
-bool ReadScheduler::TryQueueStep(ReplyToken token, Task step) {
+bool ReadScheduler::HasRoom(ReplyToken token) const {
   const auto queue = queues_.find(token.connection_id);
   const std::size_t own_count = queue == queues_.end() ? 0 : queue->second.size();
-  if (step_count_ + own_count >= kMaxQueuedSteps) return false;
+  return step_count_ + own_count < kMaxQueuedSteps;
+}
+
+void ReadScheduler::QueueStep(ReplyToken token, Task step) {
   runtime_.HitProbe("admission.read_step_queued");
   queues_[token.connection_id].emplace(token.call_id, Step{token, std::move(step)});
   ++step_count_;
   if (!std::exchange(is_slice_pending_, true)) PostSlice();
-  return true;
 }
 
 void ReadScheduler::PostSlice() {

@@ -8,9 +8,9 @@
 
 namespace rpstore {
 
-// Runs the steps of scan requests with many intervals, for a short time slice in each iteration of
-// the event loop. Connections take turns, and the requests of one finish in the order of their
-// calls. The steps of a caller that has disconnected are dropped.
+// Runs the steps of scan requests with many intervals or buckets, for a short time slice in each
+// iteration of the event loop. Connections take turns, and the requests of one finish in the order
+// of their calls. The steps of a caller that has disconnected are dropped.
 class ReadScheduler {
  public:
   // Half of the node's limit of executions, so that small scans never lack one.
@@ -19,9 +19,10 @@ class ReadScheduler {
   ReadScheduler(Runtime& runtime, const Transport& transport)
       : runtime_(runtime), transport_(transport) {}
 
-  // Queues `step`, which takes well under a millisecond, for the request of `token`. Returns false
-  // if the queue is full; the share of a connection shrinks as it fills.
-  [[nodiscard]] bool TryQueueStep(ReplyToken token, Task step);
+  // The share of the caller of `token` shrinks as the queue fills.
+  bool HasRoom(ReplyToken token) const;
+  // Queues `step`, which takes under a millisecond, for the request of `token`. Requires HasRoom.
+  void QueueStep(ReplyToken token, Task step);
 
  private:
   struct Step {

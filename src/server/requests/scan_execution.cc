@@ -107,7 +107,8 @@ ScanExecution::ScanExecution(const NodeContext& context, Locator& locator, ReadA
       is_from_new_client_(request.header().forwards() > 0 && request.header().epoch() == 0 &&
                           request.header().unresponsive_nodes().empty()),
       stale_image_(request.header().forwards() > 0),
-      barriers_cover_request_(std::cmp_equal(regions_.size(), request.intervals_size())),
+      barriers_cover_request_(regions_.front().range.low == request.intervals().begin()->low() &&
+                              regions_.back().range.high == request.intervals().rbegin()->high()),
       done_(std::move(done)) {
   if (stale_image_) reply_.mutable_header()->set_forwards(request.header().forwards());
   if (window_) {
@@ -126,6 +127,8 @@ void ScanExecution::SetQuery(std::shared_ptr<const query::RecordQuery> query,
   query_guard_ = &guard;
   budget_ = query_.emplace(std::move(query), budget_).AdjustReadBudget(budget_);
 }
+
+void ScanExecution::DeferFirstReads() { step_read_count_ = kMaxReadsPerStep; }
 
 void ScanExecution::Start(std::vector<BucketGroup*> groups, ExecutionTokens tokens,
                           ReplyToken reply_token, TimePoint deadline) {
@@ -317,14 +320,27 @@ void ScanExecution::StartRead(Part& part) {
 }
 
 bool ScanExecution::TryQueueNextStep() {
-  is_step_queued_ = scheduler_.TryQueueStep(reply_token_, [self = shared_from_this()] {
+  if (!scheduler_.HasRoom(reply_token_)) {
+    OmitUnreadParts();
+    return false;
+  }
+  is_step_queued_ = true;
+  scheduler_.QueueStep(reply_token_, [self = shared_from_this()] {
     self->is_step_queued_ = false;
     self->step_read_count_ = 0;
-    if (self->context_.runtime.Now() > self->deadline_) self->finished_slots_ = SlotMask::All();
+    if (self->context_.runtime.Now() > self->deadline_) self->OmitUnreadParts();
     self->ReadParts();
   });
-  if (!is_step_queued_) finished_slots_ = SlotMask::All();
-  return is_step_queued_;
+  return true;
+}
+
+// The client asks again for what a reply omits, but needs some progress.
+void ScanExecution::OmitUnreadParts() {
+  if (next_part_index_ > 0) {
+    finished_slots_ = SlotMask::All();
+  } else {
+    step_read_count_ = kMaxReadsPerStep - 1;
+  }
 }
 
 bool ScanExecution::AdmitLargeBlocks(Part& part, std::uint64_t size_bytes) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include <memory>
 #include <optional>
@@ -9,6 +8,7 @@
 
 #include "index/locator.h"
 #include "node_context/node_context.h"
+#include "server/admission/execution_limiter.h"
 #include "server/admission/read_admission.h"
 #include "server/admission/read_scheduler.h"
 #include "server/requests/query_execution.h"
@@ -18,13 +18,6 @@ namespace rpstore {
 // Adds a piece that reports `status`, which is not ok, for `region`.
 void AddFailedPiece(const KeyRegion& region, const Status& status, wire::ScanReply& reply);
 
-// Counts an execution against the limit of `group`, or against the node's if that is zero.
-struct ExecutionToken {
-  GroupId group{};
-  std::shared_ptr<char> reference;
-};
-using ExecutionTokens = absl::InlinedVector<ExecutionToken, 1>;
-
 // One scan request on the node that owns some of it: passes the read barriers of the local groups
 // in parallel, then reads their regions in scan order until the request's budget is spent. It
 // reads the first few parts at once, and the others in the steps of a ReadScheduler.
@@ -32,13 +25,15 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
  public:
   using Completion = Callback<wire::ScanReply&, const std::vector<Slice>&>;
 
-  // `regions` are those of `request`, or its first ones in scan order.
+  // `regions` are those of `request`, or a prefix of them in scan order.
   ScanExecution(const NodeContext& context, Locator& locator, ReadAdmission& admission,
                 ReadScheduler& scheduler, const wire::ScanRequest& request,
                 std::vector<KeyRegion> regions, Completion done);
 
   // Call it before Start, if the request has a query. `guard` ends with the node.
   void SetQuery(std::shared_ptr<const query::RecordQuery> query, CallbackGuard& guard);
+  // Call it before Start, so that even the first parts are read in a step of the scheduler.
+  void DeferFirstReads();
   // `groups` is not empty.
   void Start(std::vector<BucketGroup*> groups, ExecutionTokens tokens, ReplyToken reply_token,
              TimePoint deadline);
@@ -67,8 +62,9 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   void OnAdmitted(const Result<ReadAdmission::Reservation>& reservation);
   void ReadParts();
   void StartRead(Part& part);
-  // Returns false, and ends the reply, if the scheduler has no room.
+  // Returns false, and omits the unread parts, if the scheduler has no room.
   bool TryQueueNextStep();
+  void OmitUnreadParts();
   bool AdmitLargeBlocks(Part& part, std::uint64_t size_bytes);
   // Waits for memory, and then replies with `part` alone.
   void ReadRefusedPart(const Part& part);

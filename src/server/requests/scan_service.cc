@@ -5,24 +5,20 @@
 #include <functional>
 
 #include "base/error.h"
-#include "protocol/interval_counter.h"
 #include "protocol/query_coding.h"
 #include "routing/wire_conversion.h"
 #include "server/admission/load_signal.h"
 #include "server/requests/scan_execution.h"
+#include "server/requests/scan_extent.h"
 
 namespace rpstore {
 namespace {
 
 constexpr int kMaxIntervals = 8192;
-constexpr int kMaxExecutions = 2048;
-// A larger request starts in a step of the scheduler, since many may arrive in one packet burst.
-constexpr std::size_t kMaxInlineRegions = 32;
-constexpr std::size_t kMaxInlineRequestBytes = std::size_t{8} << 10;
-// Bounds the queue's memory. Beyond this size, the start takes less time than the parsing did.
+// Decoding a larger query takes over 0.1 ms.
+constexpr std::size_t kMaxInlineQueryBytes = std::size_t{2} << 10;
+// Bounds the scheduler's memory. Beyond this size, the start takes less time than the parsing did.
 constexpr std::size_t kMaxQueuedRequestBytes = std::size_t{80} << 10;
-// Scans of a group without a quorum wait until their deadline, and can reach that limit alone.
-constexpr int kMaxExtraExecutionsPerGroup = 32;
 // A forwarded reply crosses up to four nodes, so it carries few records; with its IAM the client
 // fetches the rest directly.
 constexpr std::uint64_t kMaxForwardedReplyBytes = std::uint64_t{64} << 10;
@@ -87,15 +83,6 @@ Result<std::vector<KeyRegion>> ParseScan(const Incoming& incoming, wire::ScanReq
     regions.push_back(std::move(region));
   }
   return regions;
-}
-
-// Compatibility with 0.7.0: its clients send up to 2,048 intervals, and ask again for the rest.
-void RemoveExcessRegions(bool reverse, std::vector<KeyRegion>& regions) {
-  std::size_t count = 0;
-  for (IntervalCounter counter; count < regions.size() && !counter.IsFull(); ++count)
-    counter.AddInterval(regions[reverse ? regions.size() - 1 - count : count].range);
-  if (reverse) regions.erase(regions.begin(), regions.end() - static_cast<std::ptrdiff_t>(count));
-  regions.resize(count);
 }
 
 RoutingTarget GetRoutingTarget(const wire::ScanRequest& request,
@@ -185,22 +172,19 @@ void ScanService::HandleScan(const Incoming& incoming) {
                       {StatusCode::kUnavailable, "the read expired before the node received it"});
   }
   RemoveExcessRegions(scan.request.reverse(), scan.regions);
-  const std::size_t size_bytes = incoming.body.size();
-  const bool is_small =
-      scan.regions.size() <= kMaxInlineRegions && size_bytes <= kMaxInlineRequestBytes;
-  is_small || size_bytes > kMaxQueuedRequestBytes ? StartScan(scan) : QueueScan(std::move(scan));
+  StartScan(scan, /*may_queue=*/incoming.body.size() <= kMaxQueuedRequestBytes);
 }
 
-void ScanService::QueueScan(ParsedScan scan) {
-  const auto queued = std::make_shared<ParsedScan>(std::move(scan));
-  const auto start = [this, queued] {
-    if (context_.runtime.Now() <= queued->GetDeadline()) return StartScan(*queued);
-    RefuseScan(queued->reply_token, queued->regions,
+bool ScanService::TryQueueScan(ParsedScan& scan) {
+  const ReplyToken token = scan.reply_token;
+  if (!scheduler_.HasRoom(token)) return false;
+  scheduler_.QueueStep(token, [this, queued = std::move(scan)]() mutable {
+    if (context_.runtime.Now() <= queued.GetDeadline())
+      return StartScan(queued, /*may_queue=*/false);
+    RefuseScan(queued.reply_token, queued.regions,
                {StatusCode::kOverloaded, "the read waited at the node for its whole timeout"});
-  };
-  if (scheduler_.TryQueueStep(queued->reply_token, start)) return;
-  RefuseScan(queued->reply_token, queued->regions,
-             {StatusCode::kOverloaded, "the node's queue of scans with many intervals is full"});
+  });
+  return true;
 }
 
 void ScanService::RefuseScan(ReplyToken token, const std::vector<KeyRegion>& regions,
@@ -210,7 +194,7 @@ void ScanService::RefuseScan(ReplyToken token, const std::vector<KeyRegion>& reg
   context_.transport.Reply(token, reply, {});
 }
 
-void ScanService::StartScan(ParsedScan& scan) {
+void ScanService::StartScan(ParsedScan& scan, bool may_queue) {
   const ReplyToken token = scan.reply_token;
   wire::ScanRequest& request = scan.request;
   std::vector<KeyRegion>& regions = scan.regions;
@@ -231,8 +215,12 @@ void ScanService::StartScan(ParsedScan& scan) {
     return forwarder_.ForwardToOwner(forwarded);
   }
 
-  Result<std::shared_ptr<const query::RecordQuery>> query =
-      DecodeQuery(request.revised_query().empty() ? request.query() : request.revised_query());
+  const std::string& encoded_query =
+      request.revised_query().empty() ? request.query() : request.revised_query();
+  const bool is_wide = encoded_query.size() > kMaxInlineQueryBytes || IsScanWide(groups, regions);
+  if (is_wide && may_queue && TryQueueScan(scan)) return;
+  if (is_wide) RemoveExcessBuckets(groups, request.reverse(), regions);
+  Result<std::shared_ptr<const query::RecordQuery>> query = DecodeQuery(encoded_query);
   if (!query) return context_.transport.ReplyError(token, query.error());
   // Compatibility with 0.7.0: its client must evaluate every piece by the same rules, its own.
   if (*query != nullptr && request.revised_query().empty() &&
@@ -240,11 +228,14 @@ void ScanService::StartScan(ParsedScan& scan) {
                      std::mem_fn(&query::Predicate::IsMisreadByPreviousRelease))) {
     *query = nullptr;
   }
-  ExecutionTokens execution_tokens = AcquireExecutionTokens(groups);
+  const bool is_slow =
+      is_wide || *query != nullptr || request.has_window() || request.has_time_filter();
+  ExecutionTokens execution_tokens =
+      (is_slow ? slow_limiter_ : plain_limiter_).AcquireTokens(groups);
   if (execution_tokens.empty()) {
-    return RefuseScan(
-        token, regions,
-        MakeStatus(StatusCode::kOverloaded, "{} scans are in progress", kMaxExecutions));
+    return RefuseScan(token, regions,
+                      MakeStatus(StatusCode::kOverloaded, "{} scans are in progress",
+                                 ExecutionLimiter::kMaxExecutions));
   }
   if (request.accepts_pushed_adjustments() && request.header().forwards() == 0) {
     recent_readers_.RecordRead(token, regions.front().range.low,
@@ -272,20 +263,8 @@ void ScanService::StartScan(ParsedScan& scan) {
       std::make_shared<ScanExecution>(context_, locator_, admission_, scheduler_, request,
                                       std::move(regions), std::move(send_reply));
   if (*query != nullptr) execution->SetQuery(std::move(*query), guard_);
+  if (is_wide) execution->DeferFirstReads();
   execution->Start(std::move(groups), std::move(execution_tokens), token, scan.GetDeadline());
-}
-
-ExecutionTokens ScanService::AcquireExecutionTokens(std::span<BucketGroup* const> groups) {
-  if (execution_token_.use_count() <= kMaxExecutions) return {{GroupId{}, execution_token_}};
-  absl::erase_if(extra_tokens_, [](const auto& entry) { return entry.second.use_count() == 1; });
-  ExecutionTokens tokens;
-  for (BucketGroup* group : groups) {
-    std::shared_ptr<char>& token = extra_tokens_[group->replica().group()];
-    if (!token) token = std::make_shared<char>();
-    if (token.use_count() > kMaxExtraExecutionsPerGroup) return {};
-    tokens.push_back({group->replica().group(), token});
-  }
-  return tokens;
 }
 
 std::vector<BucketGroup*> ScanService::SelectGroups(const wire::ScanRequest& request,

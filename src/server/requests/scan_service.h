@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include "server/admission/execution_limiter.h"
 #include "server/admission/read_admission.h"
 #include "server/admission/read_scheduler.h"
 #include "server/requests/forwarder.h"
@@ -31,12 +30,12 @@ class ScanService {
   };
 
   void HandleScan(const Incoming& incoming);
-  void QueueScan(ParsedScan scan);
-  void StartScan(ParsedScan& scan);
+  // Returns false, and leaves `scan` unchanged, if the scheduler has no room.
+  bool TryQueueScan(ParsedScan& scan);
+  // With `may_queue`, a wide request starts later, since many may arrive in one burst.
+  void StartScan(ParsedScan& scan, bool may_queue);
   void RefuseScan(ReplyToken token, const std::vector<KeyRegion>& regions, const Status& status);
   void HandleTermCheck(const Incoming& incoming);
-  // Returns none if the node, and one of `groups`, are both at their limit of executions.
-  ExecutionTokens AcquireExecutionTokens(std::span<BucketGroup* const> groups);
   // Returns the local groups to read; none if the request should be forwarded.
   std::vector<BucketGroup*> SelectGroups(const wire::ScanRequest& request,
                                          const std::vector<KeyRegion>& regions);
@@ -51,10 +50,10 @@ class ScanService {
   prometheus::Histogram& queue_delay_;
   prometheus::Histogram& latency_;
   prometheus::Counter& sent_bytes_;
-  // Each execution holds a copy, so the use count also falls when one is dropped unfinished.
-  std::shared_ptr<char> execution_token_ = std::make_shared<char>();
-  // The same for each group's executions beyond the node's limit.
-  absl::flat_hash_map<GroupId, std::shared_ptr<char>> extra_tokens_;
+  ExecutionLimiter plain_limiter_;
+  // For the requests that wait for the scheduler or for a query worker, so that those never take
+  // the executions of small scans.
+  ExecutionLimiter slow_limiter_;
   CallbackGuard guard_;
 };
 

@@ -110,5 +110,20 @@ TEST_F(ReadAdmissionTest, PausedClientDelaysOnlyItsOwnReads) {
   EXPECT_EQ(reservations_.size(), ReadAdmission::kMaxWaitingReadsPerConnection);
 }
 
+TEST_F(ReadAdmissionTest, OnlyOneConnectionHasAllReadsOfADefaultClientWaiting) {
+  ASSERT_TRUE(server_->Listen("server:1").ok());
+  const Slice attachment(std::string(kMaxUnsentBytes, 'x'));
+  for (const int expected_count : {1024, 256}) {
+    SimulatedMachine& machine = world_.AddMachine();
+    const ReplyToken token = ConnectClient(machine);
+    machine.Pause();
+    server_->Reply(token, wire::ScanReply(), {&attachment, 1});
+    world_.RunFor(100ms);
+    refusal_count_ = 0;
+    for (int count = 0; count <= expected_count; ++count) AdmitRead(token);
+    EXPECT_EQ(refusal_count_, 1);
+  }
+}
+
 }  // namespace
 }  // namespace rpstore

@@ -30,7 +30,9 @@ class ReadSchedulerTest : public testing::Test {
   bool TryQueueStep(std::size_t client_index, std::uint64_t call_id, char label) {
     ReplyToken token = tokens_[client_index];
     token.call_id = call_id;
-    return scheduler_.TryQueueStep(token, [this, label] { labels_ += label; });
+    if (!scheduler_.HasRoom(token)) return false;
+    scheduler_.QueueStep(token, [this, label] { labels_ += label; });
+    return true;
   }
 
   SimulatedWorld world_{/*seed=*/1};

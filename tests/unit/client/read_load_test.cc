@@ -5,7 +5,6 @@
 #include <set>
 
 #include "routing/wire_conversion.h"
-#include "support/known_bug.h"
 #include "unit/client/scan_checks.h"
 
 namespace rpstore {
@@ -150,8 +149,7 @@ TEST(SmallReadBudgetTest, RepliesWithLargeRecordsStayWithinTheBudget) {
                                  [&, reply_bytes] { pending_bytes -= reply_bytes; });
   };
   ASSERT_EQ(cluster.Scan().value().stats.records, 12);
-  EXPECT_KNOWN_BUG("b5-round-exceeds-read-budget", max_pending_bytes <= kBudgetBytes)
-      << max_pending_bytes;
+  EXPECT_LE(max_pending_bytes, kBudgetBytes);
 }
 
 TEST(HedgeBudgetTest, HedgesOfRequestsThatAreNeverAnsweredCostNothing) {
