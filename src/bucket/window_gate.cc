@@ -21,10 +21,11 @@ constexpr Duration kMaxClockWait = milliseconds(1000);  // Outlasts an election.
 constexpr std::size_t kMaxRemovalBytesPerInterval = std::size_t{256} << 10;
 
 std::vector<Removal> ListWindowRemovals(const GroupState& state, const KeyRange& range,
-                                        CommitTime min_time) {
+                                        CommitTime min_time, CommitTime min_removal_time) {
   // Only a lost log can have issued a cursor above the current clock.
   if (state.commit_time < min_time) return {{.range = range, .is_lost = true}};
-  std::vector<Removal> removals = ListRemovals(state, range, min_time, kMaxRemovalBytesPerInterval);
+  std::vector<Removal> removals =
+      ListRemovals(state, range, min_removal_time, kMaxRemovalBytesPerInterval);
   AddUntrackedRange(state, range, min_time, removals);
   return SubtractLaterErasures(removals);
 }
@@ -47,7 +48,10 @@ void WindowGate::PinWindow(std::vector<KeyRange> intervals, const BarrierOptions
     return host_.DeferCallback(std::move(done), MakeError(std::move(status)));
   }
   const TimePoint now = host_.runtime.Now();
-  PendingRead read{std::move(intervals), options, window.min_commit_time(), now, std::move(done)};
+  const CommitTime min_time = window.min_commit_time();
+  const CommitTime min_removal_time =
+      window.min_removal_time() == 0 ? min_time : std::min(min_time, window.min_removal_time());
+  PendingRead read{std::move(intervals), options, min_time, min_removal_time, now, std::move(done)};
   if (committed_time_ != 0 && ToMicroseconds(now - answer_time_) < window.elapsed_us()) {
     return StartBarrier(std::move(read));
   }
@@ -115,7 +119,8 @@ void WindowGate::StartBarrier(PendingRead read) {
   }
   // The read gate calls this in the step in which it pins, or with an error.
   auto add_history = [&state = state_, min_time = read.min_commit_time,
-                      committed_time = committed_time_, has_leader_time = read.has_leader_time,
+                      min_removal_time = read.min_removal_time, committed_time = committed_time_,
+                      has_leader_time = read.has_leader_time,
                       is_disk_full = host_.disk_space.pressure() == DiskPressure::kFull,
                       done = std::move(read.done)](
                          Result<std::vector<PinnedInterval>> pinned) mutable {
@@ -130,7 +135,7 @@ void WindowGate::StartBarrier(PendingRead read) {
     for (PinnedInterval& interval : *pinned) {
       interval.commit_time =
           std::max(time, kUnloggedClockTime) + (IsBugPlanted("window_skips_current_time") ? 1 : 0);
-      interval.removals = ListWindowRemovals(state, interval.range, min_time);
+      interval.removals = ListWindowRemovals(state, interval.range, min_time, min_removal_time);
       interval.past_cutoff_us = state.past_cutoff_us;
     }
     done(std::move(pinned));

@@ -34,6 +34,7 @@ class WindowGate {
     std::vector<KeyRange> intervals;
     BarrierOptions options;
     CommitTime min_commit_time = 0;
+    CommitTime min_removal_time = 0;  // At most `min_commit_time`.
     TimePoint arrival_time;
     ReadGate::Done done;
     bool has_leader_time = true;  // `committed_time_` is an answer from during the window.

@@ -357,8 +357,14 @@ TEST_F(ChangeWindowRecoveryTest, ReportsALossOfReplicasWhoseClockWasAhead) {
   ExpectLossIsReportedOnce();
 }
 
-TEST_F(ChangeWindowRecoveryTest, FirstWindowAfterRealTimeHasPassedTheLostClock) {
+// The parameter is whether the reader's clock is ahead too.
+class LostFastClocksTest : public ChangeWindowRecoveryTest,
+                           public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(ReaderClocks, LostFastClocksTest, testing::Bool());
+
+TEST_P(LostFastClocksTest, FirstWindowAfterRealTimeHasPassedTheLostClock) {
   world_.RunFor(1s);
+  if (GetParam()) client_.machine().JumpWallClock(3min);
   world_.network().IsolateMachine(GetMachine(SelectSurvivor(source_)));
   for (const Peer& peer : lost_nodes_) GetMachine(peer).JumpWallClock(3min);
   world_.RunFor(2s);
@@ -366,8 +372,20 @@ TEST_F(ChangeWindowRecoveryTest, FirstWindowAfterRealTimeHasPassedTheLostClock) 
   world_.RunFor(3min);
   ASSERT_EQ(mirror_.ApplyWindow().ToString(), "ok");
   ASSERT_EQ(client_.Get("lost key").error().code(), StatusCode::kNotFound);
-  EXPECT_KNOWN_BUG("changes-miss-after-recovery-or-revert",
-                   !mirror_.records().contains("lost key"));
+  if (GetParam()) {
+    EXPECT_KNOWN_BUG("changes-miss-after-recovery-or-revert",
+                     !mirror_.records().contains("lost key"));
+  } else {
+    EXPECT_FALSE(mirror_.records().contains("lost key"));
+  }
+}
+
+TEST_F(ChangeWindowRecoveryTest, ReaderWhoseClockIsBehindGetsALossOnce) {
+  client_.machine().JumpWallClock(-90s);
+  world_.RunFor(1s);
+  world_.network().IsolateMachine(GetMachine(SelectSurvivor(source_)));
+  MirrorWriteAndDestroyLostNodes();
+  ExpectLossIsReportedOnce();
 }
 
 TEST_F(ChangeWindowRecoveryTest, ReportsARecreatedRangeAsLost) {

@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kPrefix = "rpc1.";  // Names the format version.
 constexpr int kHasResumeKey = 1;
 constexpr int kHasAllRecords = 2;
+constexpr int kHasReaderTime = 4;
 
 }  // namespace
 
@@ -22,8 +23,10 @@ std::string EncodeCursor(const ChangeCursor& cursor) {
   format::AppendVarint(bytes, cursor.min_commit_time);
   format::AppendVarint(bytes, cursor.lowest_clock);
   bytes.push_back(static_cast<char>((cursor.resume_key ? kHasResumeKey : 0) |
-                                    (cursor.has_all_records ? kHasAllRecords : 0)));
+                                    (cursor.has_all_records ? kHasAllRecords : 0) |
+                                    (cursor.reader_time != 0 ? kHasReaderTime : 0)));
   if (cursor.resume_key) format::AppendSizedBytes(bytes, *cursor.resume_key);
+  if (cursor.reader_time != 0) format::AppendVarint(bytes, cursor.reader_time);
   format::AppendVarint(bytes, ComputeChecksum(bytes));
   return std::string(kPrefix) + absl::WebSafeBase64Escape(bytes);
 }
@@ -41,6 +44,7 @@ Result<ChangeCursor> DecodeCursor(std::string_view text) {
     const int flags = reader.ReadByte();
     cursor.has_all_records = (flags & kHasAllRecords) != 0;
     if ((flags & kHasResumeKey) != 0) cursor.resume_key = reader.ReadSizedBytes();
+    if ((flags & kHasReaderTime) != 0) cursor.reader_time = reader.ReadVarint();
     // The comparison includes the checksum.
     if (EncodeCursor(cursor) == text) return cursor;
   }

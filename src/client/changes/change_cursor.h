@@ -22,6 +22,9 @@ struct ChangeCursor {
   CommitTime lowest_clock = 0;  // Zero before the first piece.
   // For a full backup: the current window has the unchanged records too.
   bool has_all_records = false;
+  // The reader's wall time at the previous window, if `min_commit_time` was far ahead of that.
+  // Otherwise 0. A recovery that has lost the fast clocks has logged its loss in between.
+  CommitTime reader_time = 0;
 
   bool operator==(const ChangeCursor&) const = default;
 };

@@ -105,8 +105,11 @@ class ChangeWindow final : public Operation {
     if (!cursor) return EndWindow(cursor.error());
     end_.was_resumed = cursor->resume_key.has_value();
     position_ = std::max(range_.low, cursor->resume_key.value_or(""));
-    state_ = std::make_shared<WindowState>(*cursor, options_.shard, !options_.cursor.empty(),
-                                           start_time_);
+    const Duration wall_time =
+        context_.runtime.GetWallTime().time_since_epoch() - (context_.runtime.Now() - start_time_);
+    state_ = std::make_shared<WindowState>(
+        *cursor, options_.shard, !options_.cursor.empty(), start_time_,
+        std::max<std::int64_t>(0, wall_time / std::chrono::milliseconds(1)));
     const auto scan =
         std::make_shared<ScanExtension>(ScanExtension{.shard = options_.shard, .window = state_});
     StartScanStream(context_, MakeScanOptions({position_, range_.high}), start_time_,

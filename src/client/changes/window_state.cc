@@ -9,6 +9,9 @@ namespace rpstore::client {
 namespace {
 
 constexpr std::size_t kMaxUndeliveredBytes = std::size_t{256} << 10;
+// A recovery waits longer than both together, so a loss has a later time than a smaller lead.
+constexpr CommitTime kMaxClockLeadMs = 20'000;
+constexpr CommitTime kMaxReaderLagMs = 10'000;
 
 // Returns regions whose ranges tile `range`, each with the slots that `keys` has there.
 std::vector<KeyRegion> TileRange(const CoverageSet& keys, const KeyRange& range) {
@@ -26,13 +29,19 @@ std::vector<KeyRegion> TileRange(const CoverageSet& keys, const KeyRange& range)
 }  // namespace
 
 WindowState WindowState::MakeRereadState() const {
-  WindowState state(cursor_, shard_, has_copy_, start_time_);
+  WindowState state(cursor_, shard_, has_copy_, start_time_, reader_time_);
   state.cursor_.has_all_records = true;
   return state;
 }
 
 void WindowState::FillRequest(TimePoint now, wire::WindowRequest& request) const {
   request.set_min_commit_time(cursor_.min_commit_time);
+  // Until real time has passed the cursor, a recovered group notices that its clock is lower. So a
+  // reader whose own clock is behind repeats no removal, unless it pauses for that long.
+  if (reader_time_ + (now - start_time_) / std::chrono::milliseconds(1) + kMaxReaderLagMs >=
+      cursor_.min_commit_time) {
+    request.set_min_removal_time(cursor_.reader_time);
+  }
   request.set_has_all_records(cursor_.has_all_records);
   request.set_shard_index(shard_.index);
   request.set_shard_count(shard_.count);
@@ -117,8 +126,11 @@ ChangeCursor WindowState::GetResumeCursor(std::string resume_key) const {
 // Every change that a piece lacks has at least that piece's clock as its time. One that all earlier
 // windows lack also has at least the old minimum, which a lagging replica therefore cannot lower.
 ChangeCursor WindowState::GetNextCursor() const {
-  return {cursor_.cluster_id, cursor_.selection_hash,
-          std::max(is_cursor_lost_ ? 0 : cursor_.min_commit_time, cursor_.lowest_clock)};
+  ChangeCursor cursor{
+      cursor_.cluster_id, cursor_.selection_hash,
+      std::max(is_cursor_lost_ ? 0 : cursor_.min_commit_time, cursor_.lowest_clock)};
+  if (cursor.min_commit_time > reader_time_ + kMaxClockLeadMs) cursor.reader_time = reader_time_;
+  return cursor;
 }
 
 }  // namespace rpstore::client

@@ -16,8 +16,13 @@ namespace rpstore::client {
 class WindowState {
  public:
   // Without `has_copy`, the consumer has no record that a removal could concern.
-  WindowState(const ChangeCursor& cursor, Shard shard, bool has_copy, TimePoint start_time)
-      : cursor_(cursor), shard_(shard), has_copy_(has_copy), start_time_(start_time) {}
+  WindowState(const ChangeCursor& cursor, Shard shard, bool has_copy, TimePoint start_time,
+              CommitTime reader_time)
+      : cursor_(cursor),
+        shard_(shard),
+        has_copy_(has_copy),
+        start_time_(start_time),
+        reader_time_(reader_time) {}
 
   // Returns the state for a scan of all records in removed ranges. Its pieces report the removals
   // again, since a loss after the first scan's piece also explains an absent record.
@@ -46,10 +51,11 @@ class WindowState {
   const Shard shard_;
   const bool has_copy_;
   const TimePoint start_time_;
-  bool is_cursor_lost_ = false;  // A group's clock has gone back below it.
-  CoverageSet removed_;          // Removals of all kinds, widened to all slots.
-  CoverageSet erased_;           // Without hulls.
-  CoverageSet possibly_erased_;  // With hulls.
+  const CommitTime reader_time_;  // The client's wall time at `start_time_`.
+  bool is_cursor_lost_ = false;   // A group's clock has gone back below it.
+  CoverageSet removed_;           // Removals of all kinds, widened to all slots.
+  CoverageSet erased_;            // Without hulls.
+  CoverageSet possibly_erased_;   // With hulls.
   CoverageSet lost_;
   Timestamp cutoff_ = Timestamp::min();  // The highest of the pieces.
   std::size_t added_bytes_ = 0;          // Of removals, since the last DropRemovalsBefore.

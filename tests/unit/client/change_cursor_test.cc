@@ -13,6 +13,7 @@ TEST(ChangeCursorTest, SurvivesEncodingAndDetectsEveryChangedCharacter) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 200; ++round) {
     ChangeCursor cursor{ClusterId{random()}, random(), random() >> (random() % 64)};
+    if (random() % 2 == 0) cursor.reader_time = random() >> (random() % 64);
     if (round % 2 == 0) {
       cursor.resume_key = std::string(random() % 40, static_cast<char>(random()));
       cursor.lowest_clock = random() & kMaxCommitTime;
