@@ -8,6 +8,6 @@
 
 **Fix:** A run verifies a lineage of up to 256 MiB whole, and is full after damage. Of a larger one it verifies that much, but at least a 24th, in rotation. `list-backups` marks a point that lacks a part.
 
-**Remainder:** Up to 23 increments of a large chain can precede the one that finds the damage. Reading everything would make each increment as slow as a restore's verification.
+**Remainder:** Up to 23 increments of a large chain can precede the one that finds the damage. Reading everything would make each increment as slow as a restore's verification, and would still miss damage that follows the read. No check at the time of a backup can promise a later restore.
 
 **Tests:** `IncrementAfterADamagedPartIsFull`, `SamplesOfALargeLineageCoverEveryChunk`.

@@ -19,17 +19,19 @@ A survey, `repair` and the source of a handoff compare generations too. A replic
 
 On real processes, five groups of the survivor had retired. After the missed node had returned, no range was unavailable, and a scan returned all 3,000 records.
 
+**Second fix.** Two recoveries that missed each other chose the same generation. A nominee now starts one above the number of days since 2026, by its own clock. The command could have raised the term that it sends, but that term also tells the nominee whether its group has changed since the survey.
+
 **What remains.** Two retirements cannot be told from one of the recovered group:
 
 - One that 0.6.0 or an unfinalized 0.7.0 wrote. 0.6.0 recognized only the highest version and position, and no record of the generation is left. 0.8.0 refuses such nodes, and so always names the generation.
-- One that followed an earlier recovery, if the later recovery missed that too. Both then chose the same generation.
+- One that followed an earlier recovery of the same day, if the later recovery missed that too. A generation has 16 bits, so it cannot hold a finer time.
 
-Two further fixes were not built. Recoveries could start at a high generation, and an old tombstone be read as the one below; `salvage` and its runbook print and compare generations, and would change with it.
-A generation could also come from the date, which separates only recoveries of different days.
+An old tombstone could be read as one of a low generation. That was not built: it would no longer retire a group that 0.7.0 retires after a recovery by 0.8.0 and a rollback, and every gossip entry of it would need another version than 0.7.0 gives it.
+The case needs a survivor that has been down since before the upgrade to 0.7.0 was finalized.
 
 **Recovery.** Each replica retains a `retired` copy, which stays because the cluster has dead nodes. `repair` recreates the ranges, and `restore` of the salvaged copy refills them.
 
 **Peers.** TiKV's Online Unsafe Recovery excludes the case by its precondition: the operator must name all stores that cannot be recovered, and those must not restart (its page in the TiDB manual).
 
 **Tests.** `MissedRetirementTest`, `MembershipTest.RoutesAndRetirementsMergeByGeneration`, `RetainedCopyTest.RetirementOfAnEarlierGenerationDeletesNoReplica` and `spec/retirement.pml`.
-`RetirementBeforeUpgradeTest.RecoveredGroupOutlastsATombstoneOfAnEarlierRelease` is the expected failure of the first remainder, and checks the recovery. The second has no test.
+`RetirementBeforeUpgradeTest.RecoveredGroupOutlastsATombstoneOfAnEarlierRelease` is the expected failure of the first remainder, and checks the recovery. `RecoveredGroupOutlastsARetirementAfterARecoveryOfAnEarlierDay` checks the second fix.

@@ -20,5 +20,6 @@ An ordinary restart leaves a gap too, but no cursor in it. Gaps follow splits, m
 **Cost:** 24 bytes of memory per bucket, and 16 more for each of up to eight gaps. If a replica starts during a window and leads before the window reaches it, the next window rereads its group as `lost`.
 
 **Remainder:** A copy can have a clock at or above the cursor, if it was taken during the last window, or another group's clock is that far behind. The writes between the copy and that window's read then stay in the chain as ordinary records, and a later hull can drop them.
+The group then has exactly the state of one that lost power at the time of the copy and nothing else, and the cursor is the same in both runs. Only a cursor with the log position of every group could tell them apart. That is kilobytes for 600 machines, in every URL, and a handoff would have to translate it. It was not built.
 
 **Tests:** `spec/reverted_windows.pml`, `RevertedWindowTest`, `ClockGapsTest`, `test_chain_keeps_the_writes_that_a_reversion_lost`. `CursorBelowTheClockOfTheCopy` is the expected failure.

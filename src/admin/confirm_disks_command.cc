@@ -10,6 +10,7 @@
 #include "cluster_report/coverage_search.h"
 #include "cluster_report/dead_leases.h"
 #include "controller/controller.pb.h"
+#include "raft/dated_generation.h"
 #include "recovery/plan/disk_confirmation_plan.h"
 
 namespace rpstore::admin {
@@ -136,9 +137,10 @@ class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
       raft::Authorization& authorization = authorizations_[id];
       if (authorization.voters != decision.authorization.voters) {
         authorization = decision.authorization;
-        SetAuthorizationTime(
-            std::chrono::system_clock::to_time_t(invocation_->context.runtime.GetWallTime()),
-            authorization);
+        authorization.unix_time_s =
+            std::chrono::system_clock::to_time_t(invocation_->context.runtime.GetWallTime());
+        authorization.highest_term =
+            std::max(authorization.highest_term, raft::GetDayStartTerm(authorization.unix_time_s));
       }
       wire::AuthorizationRequest::Group message;
       message.set_group(ToInteger(id));

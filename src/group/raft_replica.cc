@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "group/wire_position.h"
 #include "raft/codec.h"
+#include "raft/dated_generation.h"
 #include "raft/generation.h"
 
 namespace rpstore::replication {
@@ -249,6 +250,10 @@ Status RaftReplica::Nominate(Incarnation incarnation, raft::Nomination nominatio
   }
   // A snapshot may predate the generation of its source.
   nomination.highest_term = std::max(nomination.highest_term, checkpointer_.join_position().term);
+  if (!raft_.IsLeader() && !raft_.IsNominated()) {
+    const auto unix_time_s = std::chrono::system_clock::to_time_t(context_.runtime.GetWallTime());
+    nomination.highest_term = std::max(nomination.highest_term, raft::GetDayStartTerm(unix_time_s));
+  }
   spdlog::warn("group {:016x} starts a forced recovery from this replica", ToInteger(group_));
   // Nothing waits for this copy: it keeps its files and entries until it is durable.
   if (!raft_.IsNominated()) RetainCopy(CopyReason::kBase);

@@ -166,9 +166,10 @@ def test_runbook_merges_each_generation_of_repeated_recoveries(cluster, tmp_path
     bases = {int(generation): tmp_path / "base" / name for name, generation in
              re.findall(r"^(\S+): generation (\d+), .* records$", listing, re.MULTILINE)}
     result = cluster.run_command("restore", backups[1], "--base", bases[0], check=False)
-    assert result.returncode == 2 and "use a base of generation 1" in result.stderr, result
-    for generation in (1, 0):
-        cluster.run_command("restore", backups[generation], "--base", bases[generation])
+    assert result.returncode == 2, result
+    assert f"use a base of generation {max(bases)}" in result.stderr, result
+    for backup, generation in [(backups[1], max(bases)), (backups[0], 0)]:
+        cluster.run_command("restore", backup, "--base", bases[generation])
     assert [record["key"] for record in scan_records(cluster)] == ["missed0", "missed1"]
 
 

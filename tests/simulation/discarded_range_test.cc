@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "raft/dated_generation.h"
 #include "raft/generation.h"
 #include "routing/wire_conversion.h"
 #include "simulation/forced_recovery_fixture.h"
@@ -272,10 +273,12 @@ TEST_F(MissedRetirementTest, RecoveredGroupCanRetireAgain) {
   ASSERT_EQ(source.replica().group(), group_);
   ASSERT_EQ(cluster_.MoveBucket("key", GetMembership().groups().at(target)).ToString(), "ok");
   world_.RunFor(1s);
+  const std::uint64_t generation = raft::GetGeneration(source.replica().GetRoute().term);
+  ASSERT_GT(generation, 0);
   source.Retire([](const Status& /*status*/) {});
   world_.RunFor(10s);
   for (const std::size_t node : kRunningNodes) {
-    EXPECT_EQ(cluster_.node(node)->context().membership.FindRetiredGeneration(group_), 1);
+    EXPECT_EQ(cluster_.node(node)->context().membership.FindRetiredGeneration(group_), generation);
     EXPECT_EQ(GetGroupHost(node).FindReplica(group_), nullptr);
   }
 }
@@ -289,6 +292,17 @@ TEST_F(RetirementBeforeUpgradeTest, RecoveredGroupKeepsServing) {
   ASSERT_NO_FATAL_FAILURE(StartMissedNode());
   world_.RunFor(60s);
   ExpectGroupServesKey();
+}
+
+TEST_F(RetirementBeforeUpgradeTest, RecoveredGroupOutlastsARetirementAfterARecoveryOfAnEarlierDay) {
+  SimClient& client = AddSurvivorClient();
+  ASSERT_NO_FATAL_FAILURE(StartMissedNode());
+  const auto yesterday =
+      std::chrono::system_clock::to_time_t(client.machine().GetWallTime() - std::chrono::hours(24));
+  cluster_.node(3)->context().membership.PublishGroupRetired(
+      group_, raft::GetGeneration(raft::GetDayStartTerm(yesterday)) + 1);
+  world_.RunFor(60s);
+  EXPECT_EQ(client.Get("key"), "newest");
 }
 
 TEST_F(RetirementBeforeUpgradeTest, RecoveredGroupOutlastsATombstoneOfAnEarlierRelease) {

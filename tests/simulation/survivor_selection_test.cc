@@ -202,6 +202,7 @@ TEST_P(SurvivorSelectionTest, SecondRecoveryFromASnapshotStartsALaterGeneration)
   world_.RunFor(70s);                     // A checkpoint includes the record.
   cluster_.machine(members_[2]).Crash();  // Postpones the next one.
   ASSERT_NO_FATAL_FAILURE(ElectSoleSurvivor());
+  const Term first_term = FindReplica(members_[2])->GetRoute().term;
   // The learner gets a snapshot from before the recovery, and no log.
   std::optional<std::size_t> learner;
   ASSERT_TRUE(world_.RunUntil([&] {
@@ -227,7 +228,8 @@ TEST_P(SurvivorSelectionTest, SecondRecoveryFromASnapshotStartsALaterGeneration)
   EXPECT_EQ(client_.Administer("status").value()["groups_unavailable"], lost_groups.size());
   ASSERT_TRUE(client_.Administer("repair", {{"accept_data_loss", true}}));
   EXPECT_EQ(client_.Administer("status").value()["groups_unavailable"], 0);
-  EXPECT_GE(raft::GetGeneration(FindReplica(learner.value_or(0))->GetRoute().term), 2);
+  EXPECT_GE(FindReplica(learner.value_or(0))->GetRoute().term,
+            raft::GetNextGenerationTerm(first_term));
 }
 
 TEST_P(SurvivorSelectionTest, LearnerWithTheNewestLogIsPreferredToAStaleVoter) {

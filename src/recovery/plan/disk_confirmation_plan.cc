@@ -178,17 +178,6 @@ DiskDecision DecideDiskConfirmation(const ClusterReport& cluster, const GroupRep
           reason};
 }
 
-void SetAuthorizationTime(std::uint64_t unix_time_s, raft::Authorization& authorization) {
-  constexpr std::uint64_t kSecondsPerDay = 86'400;
-  constexpr std::uint64_t kFirstDay = 20'454;  // 2026-01-01.
-  authorization.unix_time_s = unix_time_s;
-  // A clock that is far ahead leaves half of the generations.
-  const std::uint64_t day =
-      std::clamp(unix_time_s / kSecondsPerDay, kFirstDay, kFirstDay + raft::kAllGenerations / 2);
-  authorization.highest_term =
-      std::max(authorization.highest_term, Term{(day - kFirstDay) << raft::kTermBitsPerGeneration});
-}
-
 bool NeedsDiskConfirmation(const ClusterReport& cluster, const GroupReport& group) {
   return !group.IsAvailable() &&
          DecideDiskConfirmation(cluster, group).verdict == DiskVerdict::kNeedsAuthorization;

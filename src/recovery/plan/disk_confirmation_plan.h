@@ -31,10 +31,6 @@ struct DiskDecision {
 // Requires that `group` is unavailable.
 DiskDecision DecideDiskConfirmation(const ClusterReport& cluster, const GroupReport& group);
 
-// Sets the time of `authorization`, and raises its generation to the number of that day. Its voters
-// may have forgotten earlier authorizations, whose generations it then outranks.
-void SetAuthorizationTime(std::uint64_t unix_time_s, raft::Authorization& authorization);
-
 // Returns whether `group` is unavailable, and the command would restore it.
 bool NeedsDiskConfirmation(const ClusterReport& cluster, const GroupReport& group);
 

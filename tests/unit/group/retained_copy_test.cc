@@ -101,7 +101,7 @@ TEST_F(RetainedCopyTest, RetirementOfAnEarlierGenerationDeletesNoReplica) {
   c.host->DeleteReplica(kGroup, /*generation=*/0);
   world.RunFor(10s);
   ASSERT_NE(c.FindReplica(), nullptr);
-  c.host->DeleteReplica(kGroup, /*generation=*/1);
+  c.host->DeleteReplica(kGroup, raft::GetGeneration(c.FindReplica()->GetRoute().term));
   world.RunFor(1s);
   EXPECT_EQ(c.FindReplica(), nullptr);
 }
