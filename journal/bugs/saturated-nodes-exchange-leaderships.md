@@ -7,10 +7,10 @@
 **Cause.** `HasLostCapacity` took any saturated node whose load had not risen for a slowed machine. A closed loop keeps the load constant, and its busiest node crosses the threshold of saturation by chance.
 The successor also needed only less counted load, which a node that is just as saturated has if it completes fewer requests.
 
-**Fix.** A node has lost capacity only if its busy fraction per unit of load has doubled. A busy follower takes a leadership from a congested node only if it is clearly less busy, as for ranges.
+**Fix.** In a busy cluster, a node has lost capacity only if its busy fraction per unit of load has doubled. A busy follower takes a leadership from a congested node only if it is clearly less busy, as for ranges.
 
 **Tried.** With a factor of 1.4 instead of 2, one of three runs on real processes still made such a transfer.
 
-**Cost.** A leader that slows down by less than half keeps its groups until it has been congested for 4 s.
+**Cost.** In such a cluster, a leader that slows down by less than half keeps its groups until it has been congested for 4 s.
 
 **Tests.** `SaturatedLeaderTest.ClosedLoopThatKeptTheLeaderBusyKeepsTheLeadership` and `EquallyBusyFollowersTakeNoLeadership`.

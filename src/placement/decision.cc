@@ -27,8 +27,11 @@ constexpr std::chrono::duration<double> kSustainedLoadTimeConstant = 5s;
 constexpr Duration kMinBackoff = 250ms;
 constexpr std::size_t kMaxBackoffExponent = 4;
 constexpr double kLoadRiseFactor = 1.1;
+constexpr std::chrono::duration<double> kBaselineTimeConstant = 20s;
 // A smaller rise of the busy fraction per unit of load also occurs on equal machines.
-constexpr double kMinSlowdownFactor = 2;
+constexpr double kMinSlowdownFactor = 1.3;
+constexpr double kMinSlowdownFactorInBusyCluster = 2;
+constexpr std::uint32_t kMinSlowdownSeconds = 2;
 constexpr std::size_t kSampledTargetCount = 48;
 // A group fills its subtree within this time or not at all, and starts no other division meanwhile.
 constexpr Duration kDivisionLifetime = 20s;
@@ -275,20 +278,30 @@ void RecordChanges(const NodeSnapshot& node, NodeHistory& history) {
 void RecordSustainedLoad(const NodeSnapshot& node, NodeHistory& history) {
   const Duration elapsed = node.now - std::exchange(history.sustained_load_time, node.now);
   if (node.model.GetCongestionSeconds(node.self) > 0) return;
-  const double weight = std::exp(-elapsed / kSustainedLoadTimeConstant);
+  const double load = node.model.GetCountedLoad(node.self);
   history.sustained_load =
-      std::lerp(node.model.GetCountedLoad(node.self), history.sustained_load, weight);
-  history.sustained_utilization =
-      std::lerp(node.model.GetUtilization(node.self), history.sustained_utilization, weight);
+      std::lerp(load, history.sustained_load, std::exp(-elapsed / kSustainedLoadTimeConstant));
+  const double weight = std::exp(-elapsed / kBaselineTimeConstant);
+  history.baseline_load = std::lerp(load, history.baseline_load, weight);
+  history.baseline_utilization =
+      std::lerp(node.model.GetSampledUtilization(node.self), history.baseline_utilization, weight);
 }
 
-// A node that a rising load has saturated would saturate its successor too. So would a closed loop,
+// A node that a rising load has congested would congest its successor too. So would a closed loop,
 // which keeps the load constant and the node always close to saturation.
 bool HasLostCapacity(const NodeSnapshot& node, const NodeHistory& history) {
-  const double load = node.model.GetCountedLoad(node.self);
-  return node.model.IsSaturated(node.self) && load < kLoadRiseFactor * history.sustained_load &&
-         node.model.GetUtilization(node.self) * history.sustained_load >
-             kMinSlowdownFactor * history.sustained_utilization * load;
+  const LoadModel& model = node.model;
+  const double load = model.GetCountedLoad(node.self);
+  if (load >= kLoadRiseFactor * history.sustained_load) return false;
+  const auto is_slower_by = [&](double factor) {
+    return model.GetSampledUtilization(node.self) * history.baseline_load >
+           factor * history.baseline_utilization * load;
+  };
+  if (!model.means().HasSpareCapacity())
+    return model.IsSaturated(node.self) && is_slower_by(kMinSlowdownFactorInBusyCluster);
+  return (model.IsSaturated(node.self) ||
+          model.GetCongestionSeconds(node.self) > kMinSlowdownSeconds) &&
+         is_slower_by(kMinSlowdownFactor);
 }
 
 std::vector<LeaderTransfer> DecideTransfers(const NodeSnapshot& node, NodeHistory& history,
@@ -296,8 +309,8 @@ std::vector<LeaderTransfer> DecideTransfers(const NodeSnapshot& node, NodeHistor
   if (node.now < history.next_transfer_time) return {};
   const bool may_lead = MayLead(node.model.nodes(), node.self);
   const bool is_slowed = HasLostCapacity(node, history);
-  // A transfer aborts the group's moves, which on a slowed node may never complete.
-  const bool awaits_moves = may_lead && !is_slowed;
+  // A transfer aborts the group's moves, which on a slowed or saturated node may never complete.
+  const bool awaits_moves = may_lead && !is_slowed && !IsLastinglySaturated(node.model, node.self);
   std::vector<LeaderTransfer> transfers;
   for (const GroupSnapshot& group : node.groups) {
     if (!group.is_leader || (awaits_moves && !group.moving_ranges.empty())) continue;
@@ -313,9 +326,8 @@ std::vector<LeaderTransfer> DecideTransfers(const NodeSnapshot& node, NodeHistor
     history.next_transfer_time = node.now + kTransferInterval;
   const bool was_imbalanced = std::exchange(history.is_imbalanced, !transfers.empty());
   if (!may_lead || transfers.empty()) return transfers;
-  const bool is_due =
-      is_slowed ||
-      (was_imbalanced && (node.model.IsBusy(node.self) || random() % kTransferOdds == 0));
+  const bool is_busy = node.model.IsBusy(node.self) || node.model.IsSaturated(node.self);
+  const bool is_due = is_slowed || (was_imbalanced && (is_busy || random() % kTransferOdds == 0));
   const std::size_t leader_count = std::ranges::count_if(node.groups, &GroupSnapshot::is_leader);
   // Gossip that is wrong about this node is probably wrong about its peers too.
   if (!is_due || leader_count != node.topology.GetLeaderCount(node.self)) return {};

@@ -61,10 +61,11 @@ struct NodeHistory {
   std::map<GroupId, GroupHistory> groups;
   TimePoint next_transfer_time;
   bool is_imbalanced = false;  // Whether a transfer was a gain when they were last considered.
-  // The moving averages of the node's counted load and busy fraction while it was not congested,
-  // and their last update.
+  // Moving averages over the time in which the node was not congested, and their last update. The
+  // first follows its counted load quickly, and the others relate that load to its busy fraction.
   double sustained_load = 0;
-  double sustained_utilization = 0;
+  double baseline_load = 0;
+  double baseline_utilization = 0;
   TimePoint sustained_load_time;
 };
 

@@ -46,11 +46,14 @@ void DelayTracker::RecordSample(TimePoint now, const Sample& sample) {
   if (congestion_time_) {
     const bool is_above_mean =
         sample.load.busy_fraction > (1 + kOverloadMargin) * sample.mean_busy_fraction;
-    congestion_time_ = std::max(
-        *congestion_time_ + (is_above_mean ? kSamplePeriod : -kSamplePeriod), Duration::zero());
+    // The queue delays the samples too. One late sample alone is a stall.
+    const Duration elapsed = kSamplePeriod + std::min(sample.timer_delay, previous_timer_delay_);
+    congestion_time_ =
+        std::max(*congestion_time_ + (is_above_mean ? elapsed : -elapsed), Duration::zero());
   } else if (queued_fraction_ >= kStartFraction) {
     congestion_time_ = Duration::zero();
   }
+  previous_timer_delay_ = sample.timer_delay;
 
   const std::int64_t index = GetWindowIndex(now);
   StallWindow& window = stall_windows_[index & 1];

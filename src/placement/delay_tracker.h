@@ -38,6 +38,7 @@ class DelayTracker {
   // The moving average over samples, not over time, so that a stall of any length counts little.
   double queued_fraction_ = 0;
   int consecutive_queued_count_ = 0;
+  Duration previous_timer_delay_{};
   std::optional<Duration> congestion_time_;
   struct StallWindow {
     std::int64_t index = 0;  // Its start divided by kStallWindow.

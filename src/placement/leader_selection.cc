@@ -15,6 +15,9 @@ constexpr double kLoadPerLeadership = kMinPartLoad;
 constexpr double kMaxSuccessorLoadFraction = 0.85;
 // Every client of a group pays for its transfer with a forward, which a burst does not justify.
 constexpr std::uint32_t kMinCongestionSeconds = 4;
+// A follower on an equal machine is not this much less busy than its leader, even if the group is
+// all their work.
+constexpr double kMaxFasterUtilizationFraction = 0.6;
 // A longer stall can cost a node its leaderships, and one stall predicts another.
 constexpr milliseconds kToleratedStall{200};
 constexpr milliseconds kMaxStallAllowance{400};
@@ -24,19 +27,30 @@ constexpr std::size_t kNodesPerCommonStall = 10;
 // A congested leader cannot wait for a perfect successor: after an overload, all nodes have
 // stalled.
 bool IsReliableSuccessor(const NodeLoad& load, TransferReason reason) {
-  if (load.has_shed_leadership) return false;
   if (reason != TransferReason::kLeaderCount) return load.congestion_seconds <= 1;
   return load.congestion_seconds == 0 && milliseconds(load.longest_stall_ms) <= kToleratedStall;
+}
+
+// A machine that an ordinary load saturates gives away no range, and its queue keeps growing.
+bool IsTooSlow(const LoadModel& model, NodeId node) {
+  return model.means().HasSpareCapacity() && model.IsSaturated(node) &&
+         !model.NeedsLoadTransfer(node);
 }
 
 TransferReason SelectReason(const LoadModel& model, NodeId leader, bool is_slowed) {
   if (!MayLead(model.nodes(), leader)) return TransferReason::kIneligible;
   if (is_slowed) return TransferReason::kSlowdown;
-  return model.GetCongestionSeconds(leader) > kMinCongestionSeconds ? TransferReason::kCongestion
-                                                                    : TransferReason::kLeaderCount;
+  return IsTooSlow(model, leader) || model.GetCongestionSeconds(leader) > kMinCongestionSeconds
+             ? TransferReason::kCongestion
+             : TransferReason::kLeaderCount;
 }
 
 }  // namespace
+
+bool IsLastinglySaturated(const LoadModel& model, NodeId node) {
+  return model.means().HasSpareCapacity() && model.IsSaturated(node) &&
+         model.GetCongestionSeconds(node) > kMinCongestionSeconds;
+}
 
 std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topology& topology,
                                            const GroupLoad& group,
@@ -45,10 +59,15 @@ std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topolog
   const NodeId leader = group.route.leader;
   const TransferReason reason = SelectReason(model, leader, is_slowed);
   // A hot group makes any leader hot, and a transfer stalls its many clients.
-  if (reason != TransferReason::kIneligible && !is_slowed && model.means().IsHot(group.rates))
+  const bool is_hot = model.means().IsHot(group.rates);
+  if (is_hot && reason != TransferReason::kIneligible && !is_slowed &&
+      !IsLastinglySaturated(model, leader))
     return std::nullopt;
   const double moved_load = group.rates.GetLeaderLoad() - group.rates.GetFollowerLoad();
-  if (IsForCongestion(reason) && moved_load < kMinPartLoad) return std::nullopt;
+  // A saturated leader completes ever fewer requests, which lowers its load and GetUtilization.
+  const bool is_saturated = model.IsSaturated(leader);
+  if (IsForCongestion(reason) && moved_load < kMinPartLoad && !is_saturated) return std::nullopt;
+  const double utilization = model.GetSampledUtilization(leader);
   const auto get_load = [&](NodeId node) {
     return model.GetLoad(node) + kLoadPerLeadership * topology.GetLeaderCount(node);
   };
@@ -59,15 +78,19 @@ std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topolog
     if (!IsEligible(nodes, leader)) return IsEligible(nodes, node);
     if (!MayLead(nodes, node)) return false;
     if (reason == TransferReason::kIneligible) return true;
-    if (reason == TransferReason::kLeaderCount &&
-        topology.GetLeaderCount(node) + 2 > topology.GetLeaderCount(leader)) {
-      return false;
-    }
+    const bool leads_fewer = topology.GetLeaderCount(node) + 2 <= topology.GetLeaderCount(leader);
+    if (reason == TransferReason::kLeaderCount && !leads_fewer) return false;
     if (!IsReliableSuccessor(nodes.at(node).load, reason)) return false;
+    const bool is_faster = IsForCongestion(reason) && model.means().HasSpareCapacity() &&
+                           model.GetUtilization(node) < kMaxFasterUtilizationFraction * utilization;
+    if (nodes.at(node).load.has_shed_leadership &&
+        !(is_faster && (leads_fewer || IsTooSlow(model, leader))))
+      return false;
     // By counted load, a slow machine would keep a group that is most of its work.
-    if (reason == TransferReason::kSlowdown && !model.IsBusy(node)) return true;
+    if (is_faster || (is_slowed && !model.IsBusy(node))) return true;
+    if (is_hot && !is_slowed) return false;
     if (IsForCongestion(reason) && model.IsBusy(node) &&
-        model.GetUtilization(node) > kMaxTargetUtilizationFraction * model.GetUtilization(leader)) {
+        model.GetUtilization(node) > kMaxTargetUtilizationFraction * utilization) {
       return false;
     }
     return get_load(node) + kLoadPerLeadership + moved_load <

@@ -9,13 +9,13 @@
 // Which follower should take over a leadership.
 namespace rpstore::placement {
 
-// A node that has given a leadership away because of congestion takes none for this long.
+// A node that has given a leadership away because of congestion takes hardly any for this long.
 inline constexpr Duration kLeadershipHoldOffTime = std::chrono::minutes(2);
 
 enum class TransferReason : std::uint8_t {
   kIneligible,  // See MayLead.
   kCongestion,
-  kSlowdown,     // The leader is saturated by a load that it has recently sustained with slack.
+  kSlowdown,     // The leader is congested by a load that it has recently sustained with slack.
   kLeaderCount,  // The target leads at least two groups fewer.
 };
 
@@ -37,10 +37,14 @@ inline bool MayLead(const NodeMap& nodes, NodeId node) {
   return IsEligible(nodes, node) && !HasDiskPressure(nodes.at(node));
 }
 
+// Returns whether `node` has been saturated for longer than a spread takes, unlike the cluster.
+bool IsLastinglySaturated(const LoadModel& model, NodeId node);
+
 // Returns the transfer of `group` to the least loaded acceptable one of `successors`, if there is a
 // TransferReason. A leadership cannot move back and forth: a transfer by count lowers the sum of
 // the squared counts and skips a node that has stalled, and a node that has shed a leadership takes
-// one only from an ineligible node. `is_slowed` is the condition of kSlowdown.
+// one only from an ineligible node, or from a much busier one that leads more or has less load than
+// would explain its saturation. `is_slowed` is the condition of kSlowdown.
 std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topology& topology,
                                            const GroupLoad& group,
                                            const std::vector<NodeId>& successors, bool is_slowed);

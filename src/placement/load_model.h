@@ -79,6 +79,8 @@ struct ClusterMeans {
   // A congested node with more load gives some away. The margin is relatively smaller on a busy
   // cluster.
   double GetOverloadThreshold() const;
+  // Returns whether a busy node stands out. In a cold start or an overload, none does.
+  bool HasSpareCapacity() const { return (1 + kOverloadMargin) * utilization < kMaxUtilization; }
   // Returns whether a tail or group with `rates` is too much for one leader.
   bool IsHot(const RequestRates& rates) const;
 };
@@ -110,7 +112,8 @@ class LoadModel {
   double GetCountedLoad(NodeId node) const {
     return ComputeNodeLoad(GetSample(node)) + GetCorrection(node);
   }
-  // Returns the measured busy fraction of the node, scaled by the corrections.
+  double GetSampledUtilization(NodeId node) const { return GetSample(node).busy_percent / 100.0; }
+  // Returns that busy fraction, scaled by the corrections.
   double GetUtilization(NodeId node) const;
   std::uint32_t GetCongestionSeconds(NodeId node) const {
     return GetSample(node).congestion_seconds;

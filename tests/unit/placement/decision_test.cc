@@ -206,7 +206,7 @@ TEST_F(SaturatedLeaderTest, RisingLoadKeepsTheLeadership) {
 
 TEST_F(SaturatedLeaderTest, ClosedLoopThatKeptTheLeaderBusyKeepsTheLeadership) {
   cluster_.GetNode(1).load.busy_percent = 85;
-  EXPECT_THAT(WaitForActions(20s).transfers, IsEmpty());
+  EXPECT_THAT(WaitForActions(90s).transfers, IsEmpty());
   SaturateLeader(11'500);
   EXPECT_THAT(WaitForActions().transfers, IsEmpty());
 }
@@ -214,11 +214,42 @@ TEST_F(SaturatedLeaderTest, ClosedLoopThatKeptTheLeaderBusyKeepsTheLeadership) {
 TEST_F(SaturatedLeaderTest, EquallyBusyFollowersTakeNoLeadership) {
   for (const std::uint64_t node : {2, 3}) cluster_.GetNode(node).load.busy_percent = 90;
   AddLeaderWrites(1, 20'000);
-  EXPECT_THAT(WaitForActions(20s).transfers, IsEmpty());
+  EXPECT_THAT(WaitForActions(90s).transfers, IsEmpty());
   SaturateLeader(30'000);
   EXPECT_THAT(WaitForActions().transfers, IsEmpty());
   cluster_.GetNode(3).load.busy_percent = 80;
   EXPECT_THAT(WaitForActions(1s).transfers, ElementsAre(Field(&LeaderTransfer::target, NodeId{3})));
+}
+
+TEST_F(SaturatedLeaderTest, LeaderThatSlowsDownBelowSaturationLeavesUnlessTheClusterIsBusy) {
+  NodeLoad& load = cluster_.GetNode(1).load;
+  load.busy_percent = 80;
+  load.congestion_seconds = 2;
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+  load.congestion_seconds = 3;
+  EXPECT_EQ(WaitForActions(1s).transfers.at(0).reason, TransferReason::kSlowdown);
+  for (const std::uint64_t node : {4, 5, 6}) cluster_.GetNode(node).load.busy_percent = 80;
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+}
+
+TEST_F(SaturatedLeaderTest, SpreadThatDoesNotCompleteYieldsToATransferToAMuchLessBusyFollower) {
+  groups_.back().moving_ranges = {KeyRange::All()};
+  SaturateLeader(14'000);
+  cluster_.GetNode(1).load.congestion_seconds = 5;
+  for (const std::uint64_t node : {2, 3}) cluster_.GetNode(node).load.busy_percent = 62;
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+  cluster_.GetNode(3).load.busy_percent = 40;
+  EXPECT_THAT(WaitForActions(2s).transfers, ElementsAre(Field(&LeaderTransfer::target, NodeId{3})));
+}
+
+TEST_F(DecisionTest, MachineThatAnOrdinaryLoadSaturatesGivesAwayAGroupThatCompletesNothing) {
+  for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = 50;
+  AddLedGroup(5);
+  for (const std::uint64_t node : {2, 3}) cluster_.GetNode(node).load.has_shed_leadership = true;
+  cluster_.GetNode(1).load.busy_percent = 100;
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+  cluster_.GetNode(1).load.congestion_seconds = 2;
+  EXPECT_EQ(WaitForActions(2s).transfers.at(0).reason, TransferReason::kCongestion);
 }
 
 TEST(StallAllowanceTest, CoversTwiceTheStallOfATenthOfTheNodesUpToALimit) {

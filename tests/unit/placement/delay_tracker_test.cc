@@ -71,6 +71,15 @@ TEST_F(DelayTrackerTest, CongestionOutlastsAShortGapAndEndsAfterASecond) {
   EXPECT_FALSE(IsCongested());
 }
 
+TEST_F(DelayTrackerTest, CongestionTimeIncludesTheDelayOfItsSamplesButNoStall) {
+  RecordSamples(300ms, {.load = {10ms, 1}});
+  RecordSample({.load = {10ms, 1}, .timer_delay = 5s});
+  RecordSample({.load = {10ms, 1}});
+  EXPECT_LT(tracker_.congestion_time(), 1s);
+  RecordSamples(5s, {.load = {200ms, 1}, .timer_delay = 200ms});
+  EXPECT_GT(tracker_.congestion_time(), 4s);
+}
+
 TEST_F(DelayTrackerTest, OverloadOfTheWholeClusterAddsNoCongestionTime) {
   RecordSamples(2min, {.load = {10ms, 1}, .mean_busy_fraction = 0.95});
   EXPECT_EQ(tracker_.congestion_time(), 0s);
