@@ -235,7 +235,7 @@ TEST(ClientReachabilityTest, IdleClientsReadAfterMostNodesWereRemovedAndPoweredO
     if (!clients[index]->Get(fmt::format("key{:06}", index))) ++failed_count;
   }
   ASSERT_TRUE(cluster.AddClient({.seeds = {cluster.machine(0).address()}}).Scan());
-  EXPECT_INTERMITTENT_KNOWN_BUG("shrink-fails-idle-clients", failed_count == 0);
+  EXPECT_EQ(failed_count, 0);
 }
 
 TEST(ClientReachabilityTest, NoIndexPageHasAllItsHoldersInOneZone) {

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "client/rpc/contact_probe.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::client {
@@ -42,6 +43,7 @@ class HedgedCall final : public Operation {
         RequestClass::kFirst, doubling_count_, context_.timeout);
     attempt_timer_ = context_.runtime.Schedule(delay, [this, peer] {
       context_.health.SuspectNode(peer, Suspicion::kSlow);
+      ProbeContactsIfMostAreGone(context_, group_, peer, retry_.failure_count);
       retry_.CountFailure(context_.runtime.Now());
       ++doubling_count_;
       SendAttempt();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "client/rpc/contact_probe.h"
 
 namespace rpstore::client {
 namespace {
@@ -137,6 +138,7 @@ bool ScanHedger::TryLateHedge(PendingRequest& request, TimePoint now, TimePoint 
   }
   request.call->SuspectAwaitedPeer();
   request.call->MarkOverdue();
+  ProbeContactsIfMostAreGone(context_, plan.group, slow_peer, plan.hedge_count);
   // The node itself gives up after half of the timeout.
   if (age < timeout_ / 2 && context_.reads.replicas.IsGroupBacklogged(plan.group) &&
       !context_.transport->IsUnacknowledgedSince(slow_peer, now)) {
