@@ -8,6 +8,20 @@ namespace {
 constexpr Duration kMinRefreshPeriod = std::chrono::seconds(30);
 // In case buckets appear without an event, as when the leader reopens its state.
 constexpr Duration kListingPeriod = std::chrono::minutes(1);
+// A connection fails within this time if its peer does not acknowledge a message.
+constexpr Duration kMaxDisconnectDelay = std::chrono::seconds(10);
+// The transport drops messages for less than this after a failed attempt to connect.
+constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(100);
+
+wire::DescriptorPublication MakePublication(const IndexContext& context, const KeyRange& page,
+                                            std::span<const BucketDescriptor> descriptors,
+                                            bool relayed) {
+  wire::DescriptorPublication message;
+  message.set_relayed(relayed);
+  if (!relayed) ToWire(page, *message.mutable_page());
+  context.adjustments.Append(descriptors, *message.mutable_descriptors());
+  return message;
+}
 
 }  // namespace
 
@@ -22,10 +36,7 @@ std::vector<BucketDescriptor> SelectOverlapping(std::span<const BucketDescriptor
 
 void PublishToPage(IndexContext& context, const KeyRange& page,
                    std::span<const BucketDescriptor> descriptors, bool relayed) {
-  wire::DescriptorPublication message;
-  message.set_relayed(relayed);
-  if (!relayed) ToWire(page, *message.mutable_page());
-  context.adjustments.Append(descriptors, *message.mutable_descriptors());
+  wire::DescriptorPublication message = MakePublication(context, page, descriptors, relayed);
   const std::vector<NodeId>& holders = context.pages.GetHolders(page);
   const std::size_t direct_count = std::min(holders.size(), PageDirectory::kMinHolderCount);
   for (std::size_t rank = 0; rank < direct_count; ++rank) {
@@ -37,13 +48,22 @@ void PublishToPage(IndexContext& context, const KeyRange& page,
   }
 }
 
+DescriptorPublisher::DescriptorPublisher(IndexContext& context) : context_(context) {
+  context.transport.AddDisconnectListener(
+      [this](NodeId node) { disconnect_times_[node] = context_.runtime.Now(); });
+}
+
 void DescriptorPublisher::PublishEvent(const BucketEvent& event) {
   if (!event.is_leader || event.buckets.empty()) return;
-  if (event.kind != BucketEvent::Kind::kSplit && event.kind != BucketEvent::Kind::kMerged) {
-    groups_[event.group].next_listing_time = {};
-  }
+  const bool changes_owner =
+      event.kind != BucketEvent::Kind::kSplit && event.kind != BucketEvent::Kind::kMerged;
+  if (changes_owner) groups_[event.group].next_listing_time = {};
   for (const KeyRange& page : context_.pages.ListPages(GetEnclosingRange(event.buckets))) {
     PublishToPage(context_, page, SelectOverlapping(event.buckets, page), /*relayed=*/false);
+    if (!changes_owner) continue;
+    auto& publications = groups_[event.group].publications;
+    if (const auto entry = publications.find(page.low); entry != publications.end())
+      entry->second.change_time = context_.runtime.Now();
   }
 }
 
@@ -71,10 +91,15 @@ void DescriptorPublisher::RefreshPages(std::span<const KeyRange> changed_ranges)
       for (const KeyRange& range : changed_ranges) UpdatePages(*group, range, pages);
     }
     for (auto& [low, publication] : pages.publications) {
-      if (now >= publication.refresh_time)
+      if (now >= publication.refresh_time) {
         Publish(*group, {low, publication.page_high}, publication);
+      } else if (publication.change_time > now - kMaxDisconnectDelay) {
+        RepeatLostChange(*group, {low, publication.page_high}, publication);
+      }
     }
   }
+  std::erase_if(disconnect_times_,
+                [now](const auto& entry) { return entry.second + kMaxReconnectDelay < now; });
 }
 
 void DescriptorPublisher::UpdatePages(BucketGroup& group, KeyRange range, GroupPages& pages) {
@@ -96,10 +121,28 @@ void DescriptorPublisher::UpdatePages(BucketGroup& group, KeyRange range, GroupP
 void DescriptorPublisher::Publish(BucketGroup& group, const KeyRange& page,
                                   Publication& publication) {
   const Duration jitter(context_.runtime.random()() % kMinRefreshPeriod.count());
+  const TimePoint now = context_.runtime.Now();
+  if (publication.refresh_time == TimePoint() ||
+      publication.change_time > now - kMaxDisconnectDelay)
+    publication.change_time = now;
   publication.holders = context_.pages.GetHolders(page);
-  publication.refresh_time = context_.runtime.Now() + kMinRefreshPeriod + jitter;
+  publication.refresh_time = now + kMinRefreshPeriod + jitter;
   PublishToPage(context_, page, group.ListBuckets(page, kMaxDescriptorsPerMessage, false),
                 /*relayed=*/false);
+}
+
+void DescriptorPublisher::RepeatLostChange(BucketGroup& group, const KeyRange& page,
+                                           Publication& publication) {
+  const TimePoint min_disconnect_time = publication.change_time - kMaxReconnectDelay;
+  for (const NodeId holder : publication.holders) {
+    const auto disconnect = disconnect_times_.find(holder);
+    if (disconnect == disconnect_times_.end() || disconnect->second < min_disconnect_time) continue;
+    context_.runtime.HitProbe("index.publication_repeated");
+    publication.change_time = context_.runtime.Now();
+    const auto buckets = group.ListBuckets(page, kMaxDescriptorsPerMessage, /*reverse=*/false);
+    context_.SendToNode(holder, MessageType::kPublishDescriptors,
+                        MakePublication(context_, page, buckets, /*relayed=*/false));
+  }
 }
 
 }  // namespace rpstore

@@ -18,10 +18,11 @@ void PublishToPage(IndexContext& context, const KeyRange& page,
                    std::span<const BucketDescriptor> descriptors, bool relayed);
 
 // Keeps the index pages informed of the buckets that this node leads: at every change of
-// ownership, when a page's bounds or holders change, and periodically in case a message was lost.
+// ownership, when a page's bounds or holders change, when the connection to a holder has failed
+// since then, and periodically.
 class DescriptorPublisher {
  public:
-  explicit DescriptorPublisher(IndexContext& context) : context_(context) {}
+  explicit DescriptorPublisher(IndexContext& context);
 
   void PublishEvent(const BucketEvent& event);
   // Passes on the `descriptors` of an owner that has not learned of a page split or
@@ -36,6 +37,8 @@ class DescriptorPublisher {
     std::string page_high;
     std::vector<NodeId> holders;
     TimePoint refresh_time;
+    TimePoint change_time =
+        TimePoint::min();  // When a holder was last sent entries that it lacked.
   };
 
   // The pages that the buckets of one led group overlap.
@@ -46,9 +49,12 @@ class DescriptorPublisher {
 
   void UpdatePages(BucketGroup& group, KeyRange range, GroupPages& pages);
   void Publish(BucketGroup& group, const KeyRange& page, Publication& publication);
+  // Publishes again to the holders whose connections may have lost the page's latest change.
+  void RepeatLostChange(BucketGroup& group, const KeyRange& page, Publication& publication);
 
   IndexContext& context_;
   std::map<GroupId, GroupPages> groups_;
+  std::map<NodeId, TimePoint> disconnect_times_;  // Since the previous call of RefreshPages.
 };
 
 }  // namespace rpstore

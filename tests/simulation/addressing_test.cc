@@ -286,6 +286,33 @@ TEST_F(AddressingTest, ReachableKeysSurviveTheLossOfEveryHolderOfTheirPage) {
   EXPECT_TRUE(cluster_->CheckHistory().ok());
 }
 
+TEST_F(AddressingTest, PublicationThatFailedConnectionsHaveLostIsRepeated) {
+  StartCluster("index", /*node_count=*/12);
+  AppendRecords(200);
+  SimulatedWorld& world = cluster_->world();
+  const std::string key = MakeKey(100);
+  const GroupId source = cluster_->FindLeader(key)->replica().group();
+  const GroupRoute target = std::ranges::find_if(GetMembership().groups(), [&](const auto& entry) {
+                              return entry.first != source;
+                            })->second;
+  world.network().SetFrameFilter([](const auto&, const auto&, const Slice& frame) {
+    const MessageType type = DecodeFrame(frame)->header.type;
+    return FrameFault{.reset_connection = type == MessageType::kPublishDescriptors};
+  });
+  ASSERT_TRUE(cluster_->MoveBucket(key, target).ok());
+  // The former owner forgets the move, and the holders spend their broadcasts.
+  for (int count = 0; count < 4; ++count) std::ignore = cluster_->AddClient().Get(key);
+  world.RunFor(seconds(12));
+  for (int count = 0; count < 2; ++count) std::ignore = cluster_->AddClient().Get(key);
+  world.network().SetFrameFilter(nullptr);
+  world.RunFor(seconds(2));
+  for (int count = 0; count < 10; ++count) {
+    const ClientStats stats = GetWithNewClient(100);
+    EXPECT_LE(stats.forwards, 2U);
+    EXPECT_EQ(stats.retries, 0U);
+  }
+}
+
 TEST_F(AddressingTest, PagesMergeAfterTheirBucketsDo) {
   StartCluster("index");
   AppendRecords(800);
