@@ -18,6 +18,7 @@ constexpr std::size_t kMaxInspectedBytes = std::size_t{1} << 20;
 // A read position need only go back as far as the followers lag.
 constexpr std::size_t kMaxSkippedBytes = std::size_t{64} << 10;
 constexpr std::int64_t kResendTicks = 3;
+constexpr int kRoundTripsPerResend = 2;
 // The leader counts as silent if its answer takes half as long again as that of the other follower,
 // within these bounds on the difference.
 constexpr Duration kMinLeaderAnswerTimeout = std::chrono::milliseconds(2);
@@ -331,8 +332,10 @@ void ReadBarriers::Tick() {
   const TimePoint now = context_.runtime.Now();
   FinishIf([now](const Barrier& barrier) { return now - barrier.start_time >= barrier.timeout; },
            {StatusCode::kUnavailable, "the read barrier reached no quorum before its timeout"});
+  const std::int64_t resend_ticks = std::max<std::int64_t>(
+      kResendTicks, kRoundTripsPerResend * context_.transport.GetRoundTrip() / raft::kTickPeriod);
   for (auto& [id, barrier] : pending_) {
-    if (context_.tick_count - barrier.request_tick < kResendTicks) continue;
+    if (context_.tick_count - barrier.request_tick < resend_ticks) continue;
     // A member may have become verified since it answered.
     barrier.answers.erase(std::remove_if(barrier.answers.begin(), barrier.answers.end(),
                                          [](const Answer& answer) { return !answer.verified; }),

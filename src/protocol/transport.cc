@@ -554,9 +554,14 @@ class PooledTransport final : public Transport {
     RP_RETURN_IF_ERROR(channel.AcceptHeader(self_, header));
     if (is_first_reply) {
       channel.handshake_time = runtime_.Now();
-      // A busy node postpones TLS handshakes, so their time is only better than no sample.
-      if (!runtime_.network().UsesTls() || !round_trips_.has_sample())
-        RecordRoundTrip(channel.handshake_time - channel.connect_time);
+      // Connecting may take tens of milliseconds more than a round trip, and a TLS handshake
+      // seconds.
+      constexpr Duration kMaxPromptConnectTime = std::chrono::milliseconds(125);
+      const Duration connect_time = channel.handshake_time - channel.connect_time;
+      if (!round_trips_.has_sample() ||
+          (is_client && connect_time > kMaxPromptConnectTime && !runtime_.network().UsesTls())) {
+        RecordRoundTrip(connect_time);
+      }
     }
     if (is_client && is_first_reply) channels_.AddAliases(channel);
     return Status::Ok();

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "index/page_directory.h"
 #include "protocol/frame.h"
+#include "routing/wire_conversion.h"
 #include "simulation/harness/scenario_steps.h"
 
 namespace rpstore {
@@ -230,6 +232,70 @@ TEST_P(SlowClusterTest, RequestsCauseNoAdditionalMessages) {
   }
   EXPECT_EQ(world_.GetProbeCount("index.broadcast"), broadcast_count);
   EXPECT_TRUE(cluster_.CheckHistory().ok());
+}
+
+class SlowForwardTest : public SlowClusterTest {
+ protected:
+  // Returns the index of a node that neither holds the page of `key` nor owns it.
+  std::size_t FindUninvolvedNode(const std::string& key) {
+    PageDirectory pages(cluster_.node(0)->context().membership);
+    std::vector<std::size_t> involved = cluster_.FindReplicaNodes(key);
+    for (const NodeId holder : pages.GetHolders(pages.FindPage(KeyRange::ForKey(key))))
+      involved.push_back(cluster_.FindNodeIndex(holder).value_or(0));
+    std::size_t index = 0;
+    while (std::ranges::count(involved, index) > 0) ++index;
+    return index;
+  }
+
+  // Reads `key_` at the given node, and returns the code of the reply.
+  StatusCode SendScan(std::size_t node_index, const wire::RequestHeader& header) {
+    wire::ScanRequest request;
+    *request.mutable_header() = header;
+    ToWire(KeyRange::ForKey(key_), *request.add_intervals());
+    const auto answer = AwaitResult<Result<Incoming>>(world_, [&](auto done) {
+      transport_->Call({NodeId{}, cluster_.machine(node_index).address()}, MessageType::kScan,
+                       request, {}, 5s, std::move(done));
+    });
+    wire::ScanReply reply;
+    RP_CHECK(answer && answer->ParseBody(reply));
+    return static_cast<StatusCode>(reply.pieces(0).code());
+  }
+
+  const std::string key_ = MakeKey(1000);
+  const std::unique_ptr<Transport> transport_ =
+      Transport::Create(world_.AddMachine().StartProcess(), {});
+};
+
+TEST_F(SlowForwardTest, LateReplyOfAHolderAnswersARepeatedReadWithoutABroadcast) {
+  const std::size_t contact = FindUninvolvedNode(key_);
+  const std::uint64_t broadcast_count = world_.GetProbeCount("index.broadcast");
+  // The holders answer pings, but wait for the owner.
+  world_.network().SetFrameFilter([&](const auto&, const SimulatedMachine& to, const Slice& frame) {
+    const FrameHeader header = DecodeFrame(frame)->header;
+    const bool is_late = &to == &cluster_.machine(contact) && header.type == MessageType::kScan &&
+                         header.kind == FrameKind::kReply;
+    return FrameFault{.extra_delay = is_late ? 1500ms : 0ms};
+  });
+  wire::RequestHeader header;
+  header.set_timeout_ms(2500);
+  header.set_has_unresponsive_seed(true);
+  EXPECT_EQ(SendScan(contact, header), StatusCode::kOk);
+  EXPECT_GT(world_.GetProbeCount("forwarder.slow_holders_awaited"), 0U);
+  EXPECT_EQ(world_.GetProbeCount("index.broadcast"), broadcast_count);
+}
+
+TEST_F(SlowForwardTest, ExpiredReadIsNeitherForwardedNorExecuted) {
+  wire::RequestHeader header;
+  header.set_timeout_ms(1000);
+  for (const std::size_t node :
+       {FindUninvolvedNode(key_), cluster_.FindReplicaNodes(key_).front()}) {
+    header.set_waited_ms(500);
+    EXPECT_EQ(SendScan(node, header), StatusCode::kOk);
+    counts_.clear();
+    header.set_waited_ms(1001);
+    EXPECT_EQ(SendScan(node, header), StatusCode::kUnavailable);
+    EXPECT_EQ(counts_["node scan"], 0);
+  }
 }
 
 }  // namespace

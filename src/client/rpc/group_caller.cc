@@ -30,6 +30,7 @@ constexpr Duration kMinOwnDelay = milliseconds(10);
 constexpr Duration kOwnDelayLifetime = std::chrono::seconds(1);
 // A link that fails after TCP has acknowledged a request looks like a slow recipient.
 constexpr Duration kMaxQueuedTime = milliseconds(2500);
+constexpr std::size_t kMaxRecipients = 4096;
 
 // In case no relay can reach the leader, one in kRetriesPerBypass retries goes straight to it after
 // this many timeouts. More would flood a leader that is only slow.
@@ -162,8 +163,13 @@ void GroupCaller::RecordForwarder(const Attempt& attempt) {
 }
 
 void GroupCaller::RecordSuccess(const Attempt& attempt) {
-  if (context_.runtime.Now() < attempt.send_time + SharedCallerState::kMinStallThreshold) {
+  const TimePoint now = context_.runtime.Now();
+  if (now < attempt.send_time + SharedCallerState::kMinStallThreshold) {
     shared_.last_prompt_send_time = attempt.send_time;
+  }
+  if (now < shared_.slow_until) {
+    if (shared_.success_times.size() == kMaxRecipients) shared_.success_times.clear();
+    shared_.success_times[attempt.target.id] = now;
   }
   RecordForwarder(attempt);
   context_.retry_budget.RecordSuccess();
@@ -278,6 +284,17 @@ bool GroupCaller::IsQueuedAtRecipient(const Attempt& attempt, TimePoint now) con
          !context_.transport->IsUnacknowledgedSince(attempt.target, TimePoint::max());
 }
 
+bool GroupCaller::IsRecipientProgressing(const Attempt& attempt, TimePoint now) const {
+  // Any other recipient has forwarded the request, possibly to a failed node.
+  if (!attempt.is_relayed && (attempt.leader == NodeId{} || attempt.target.id != attempt.leader))
+    return false;
+  const auto success = shared_.success_times.find(attempt.target.id);
+  const Duration stall = now - attempt.send_time;
+  return success != shared_.success_times.end() && success->second > now - stall / 2 &&
+         stall < std::min<Duration>(context_.timeout / 2, kMaxQueuedTime) &&
+         !context_.transport->IsUnacknowledgedSince(attempt.target, TimePoint::max());
+}
+
 bool GroupCaller::CheckTimeout(Attempt& attempt, TimePoint now) {
   if (now < attempt.send_time + attempt.timeout) return false;
   // A new client's batch is many requests, which may all have been forwarded to one failed node. If
@@ -298,6 +315,13 @@ bool GroupCaller::TryStartLookup(const Attempt& attempt, const std::string& key,
   const TimePoint now = context_.runtime.Now();
   if (now < next_lookup_time_) return false;
   const Duration stall = now - attempt.send_time;
+  if (IsRecipientProgressing(attempt, now)) {
+    context_.runtime.HitProbe("client.poll_of_progressing_node_skipped");
+    working_recipient_ = attempt.target.id;
+    working_recipient_time_ = now;
+    next_lookup_time_ = now + stall / 4;
+    return false;
+  }
   // Look-ups share the client's thread and link with the writes, and are late if those are.
   const int slowdown =
       static_cast<int>(GetExpectedLatency() / SharedCallerState::kMinStallThreshold);

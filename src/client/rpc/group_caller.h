@@ -42,6 +42,8 @@ struct SharedCallerState {
   // The member that forwarded a group's last success, if one did. The other follower may be cut off
   // from the leader too.
   absl::flat_hash_map<GroupId, Peer> forwarders;
+  // The time of each recipient's latest success, in any group. Recorded only until `slow_until`.
+  absl::flat_hash_map<NodeId, TimePoint> success_times;
 };
 
 // Gets requests to the leader of one group: chooses each one's recipient, backs off after
@@ -121,6 +123,9 @@ class GroupCaller {
   // Returns whether `attempt` has reached a working recipient, so that a resend would only queue
   // behind it.
   bool IsQueuedAtRecipient(const Attempt& attempt, TimePoint now) const;
+  // Returns whether the recipient of the stalled `attempt` keeps completing other writes. It then
+  // reports a new leader by itself, and a look-up would only add to its queue.
+  bool IsRecipientProgressing(const Attempt& attempt, TimePoint now) const;
   void RecordForwarder(const Attempt& attempt);
   const Peer* ChooseRelay();
   const Peer& ChooseMember(const RetryState& miss_failures) const;

@@ -14,9 +14,8 @@ constexpr Duration kLookupTimeout = std::chrono::milliseconds(500);
 // The node asks a delegate, which asks the members.
 constexpr int kRoundTripsPerRound = 4;
 constexpr int kRoundsPerCallTimeout = 4;
-// A node that must replace two silent delegates answers within this time. A later answer shows long
-// round trips, of which it takes one to three.
-constexpr Duration kMaxFailoverLatency = std::chrono::milliseconds(190);
+// The fixed delays suit round trips up to this. A writer's only sample may include connecting.
+constexpr Duration kMaxPromptRoundTrip = std::chrono::milliseconds(60);
 
 }  // namespace
 
@@ -60,10 +59,12 @@ void LeaderResolver::AskNextNode(std::uint64_t id) {
   lookup.silent_nodes.push_back(node);
   const bool needs_handshake = context_.transport->NeedsTlsHandshake(node);
   // The stalled request has already waited for the handshake of its relay.
-  const Duration first_delay =
-      std::max(kLookupInterval * lookup.slowdown,
-               std::min(context_.transport->ScaleDelay({}, kRoundTripsPerRound),
-                        context_.timeout / kRoundsPerCallTimeout));
+  Duration first_delay = kLookupInterval * lookup.slowdown;
+  if (const Duration round_trip = context_.transport->GetRoundTrip();
+      round_trip > kMaxPromptRoundTrip) {
+    first_delay = std::max(first_delay, std::min(kRoundTripsPerRound * round_trip,
+                                                 context_.timeout / kRoundsPerCallTimeout));
+  }
   const Duration delay =
       first_delay * (1 << lookup.round_count++) +
       (needs_handshake && node != lookup.relay ? kHandshakeAllowance : Duration{});
@@ -95,7 +96,8 @@ void LeaderResolver::AskNextNode(std::uint64_t id) {
           failed_lookup_count_ = 0;
           suspension_ = {};
         }
-        if (status.ok() && latency > kMaxFailoverLatency)
+        // A node whose delegates are silent answers sooner. A look-up takes 1 to 3 round trips.
+        if (status.ok() && latency > kLookupTimeout)
           context_.transport->RecordRoundTrip(latency / 2);
         const auto entry = lookups_.find(id);
         if (entry == lookups_.end()) return;

@@ -59,9 +59,12 @@ void RelayTable::ApplyReply(GroupId group, GroupId owner, const Peer* used_relay
   if (!reply.relays().empty()) {
     const Peer relay = FromWire(reply.relays(0));
     // The used relay serves until the new one is connected. A later reply names that one again.
+    // Without TLS, that only matters if the leader assigns a relay, which may have just failed.
+    const bool needs_connection = reply.keeps_relay()
+                                      ? context_.transport->NeedsTlsHandshake(relay)
+                                      : !context_.transport->GetHandshakeTime(relay);
     if (used_relay != nullptr && owner == group && FindEntry(group) != nullptr &&
-        reply.codes(0) == ToInteger(StatusCode::kOk) &&
-        context_.transport->NeedsTlsHandshake(relay)) {
+        reply.codes(0) == ToInteger(StatusCode::kOk) && needs_connection) {
       context_.runtime.HitProbe("client.relay_change_postponed");
       RenewEntry(group);
       return ConnectToRelay(relay);

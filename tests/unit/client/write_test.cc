@@ -197,6 +197,19 @@ TEST(ClientWriteTest, PastSlowAnswersDoNotDelayTheFirstPoll) {
   EXPECT_LT(cluster.world.Now() - start_time, milliseconds(310));
 }
 
+TEST(ClientWriteTest, LeaderThatCompletesOtherSlowWritesIsNotPolled) {
+  MockCluster cluster;
+  ScriptWrites(cluster, {{.delay = milliseconds(130)}});
+  ASSERT_TRUE(cluster.Put("a", "0").ok());
+  ScriptWrites(cluster, {{.delay = milliseconds(1000)}, {.delay = milliseconds(130)}});
+  const std::uint64_t poll_count = cluster.world.GetProbeCount("client.leader_polled");
+  bool is_done = false;
+  cluster.client->Write({{.key = "late"}}, [&](const std::vector<Status>&) { is_done = true; });
+  cluster.world.RunFor(milliseconds(1));
+  while (!is_done) ASSERT_TRUE(cluster.Put("a", "1").ok());
+  EXPECT_EQ(cluster.world.GetProbeCount("client.leader_polled"), poll_count);
+}
+
 TEST(ClientWriteTest, SlowLeaderReceivesNoDuplicate) {
   MockCluster cluster;
   ASSERT_TRUE(cluster.Put("a", "0").ok());
