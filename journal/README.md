@@ -96,6 +96,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [placement-at-rest](placement-at-rest.md): Moving load and leaderships only off congested nodes, and election timeouts under stalls.
 - [slow-leader-of-a-busy-group](slow-leader-of-a-busy-group.md): Why moves are not the scan tail on 200 servers, and a rule for transfers that was not adopted.
 - [placement-under-saturation](placement-under-saturation.md): Busy targets, slow spreads, and the remedies tried.
+- [sweep-rotation](sweep-rotation.md): Even nodes after a bulk load.
 
 ## Writes and overload
 
@@ -137,6 +138,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [revised-conditions](revised-conditions.md): Conditions whose meaning changed, in a mixed cluster.
 - [server-filters](server-filters.md): Filters, projection and counts on encoded columns, and their cost to other scans.
 - [hot-tail-scans](hot-tail-scans.md): Scans that meet a split or a move.
+- [route-lists](route-lists.md): Scan requests with many intervals are bounded, and read in time slices.
 
 ## Interfaces and operator commands
 
@@ -188,6 +190,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [real-size](real-size.md): 200 million records on each server, with retention, cold scans and a rebuild.
 - [simulator-watchdog](simulator-watchdog.md): Ending a seed whose simulated time has stopped, and the heavy seeds that a CPU limit failed.
 - [fleet-of-0.7.0](fleet-of-0.7.0.md): The cold start, sharded backups and the real size on the release's last builds.
+- [fleet-of-0.8.0](fleet-of-0.8.0.md): The main job at the real size, after the work on look-ups and the index.
 - [fleet-model](fleet-model.md): Reproducing the fleet's overloads in the simulator.
 
 ## Bugs
@@ -201,22 +204,19 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [b6-retries-end-before-timeout](bugs/b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
 - [backlogged-client-refuses-after-recovery](bugs/backlogged-client-refuses-after-recovery.md): A few clients refuse inserts for 3 s after their group has recovered (open).
 - [blocked-port-keeps-leader](bugs/blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them (partly fixed).
-- [bulk-load-leaves-long-rebalancing](bugs/bulk-load-leaves-long-rebalancing.md): After a bulk load, an idle cluster keeps handing off ranges for minutes (open).
-- [busy-writer-starves-behind-loaders](bugs/busy-writer-starves-behind-loaders.md): A busy client's single inserts are queued as bulk writes, and fail beside a bulk load (open).
 - [changes-miss-after-recovery-or-revert](bugs/changes-miss-after-recovery-or-revert.md): A follower silently diverged after three kinds of loss (narrowed).
 - [concurrent-streams-fail-on-slow-link](bugs/concurrent-streams-fail-on-slow-link.md): Many streams of one client time out together on a slow link (open).
+- [congested-client-collapses](bugs/congested-client-collapses.md): Writers behind a slow link lost their connections, and writers short of CPU time started slowly.
 - [cut-off-replicas-expire-by-old-period](bugs/cut-off-replicas-expire-by-old-period.md): Replicas behind a partition kept expiring by a replaced period (partly fixed).
 - [cutoff-copy-is-best-effort](bugs/cutoff-copy-is-best-effort.md): The copy before a jump of the cutoff was attempted only once (partly fixed).
 - [dead-node-lease-gaps](bugs/dead-node-lease-gaps.md): Dead nodes can outlast the wait for their leases (narrowed).
 - [dispatcher-scans-stay-forwarded](bugs/dispatcher-scans-stay-forwarded.md): With 320,000 buckets, 4% of a running dispatcher's scans are forwarded (open).
-- [empty-nodes-at-new-addresses-lose-writes](bugs/empty-nodes-at-new-addresses-lose-writes.md): Volumes that return in place of empty nodes at new addresses lack the writes since (open).
+- [empty-nodes-at-new-addresses-lose-writes](bugs/empty-nodes-at-new-addresses-lose-writes.md): Volumes that return in place of empty nodes at new addresses lack the writes since (narrowed).
 - [existing-buckets-exceed-memory](bugs/existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
 - [expired-write-lands-after-pause](bugs/expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
-- [filtered-route-list-blocks-loops](bugs/filtered-route-list-blocks-loops.md): One filtered scan of a list of routes blocks the event loops for seconds (open).
 - [former-member-deletes-intact-copy](bugs/former-member-deletes-intact-copy.md): A returning former member deleted the only intact copy of a block (partly fixed).
-- [http-batches-refuse-single-inserts](bugs/http-batches-refuse-single-inserts.md): One job's HTTP batches make a node refuse other callers' single inserts (open).
 - [increment-trusts-damaged-parts](bugs/increment-trusts-damaged-parts.md): Increments reported complete points on top of a damaged part (narrowed).
-- [interrupted-command-acts-later](bugs/interrupted-command-acts-later.md): A killed command can take effect until its timeout, after a later one (open).
+- [interrupted-command-acts-later](bugs/interrupted-command-acts-later.md): A killed command can take effect until its timeout, after a later one (narrowed).
 - [k1-dead-nodes-revive-group](bugs/k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
 - [k17-silent-zone-fails-inserts](bugs/k17-silent-zone-fails-inserts.md): A few inserts spent their timeout when a zone went silent under a fast-moving tail.
 - [k2-dead-nodes-keep-acknowledging](bugs/k2-dead-nodes-keep-acknowledging.md): Two nodes that were only cut off keep acknowledging writes after a forced recovery (partly fixed).
@@ -226,8 +226,8 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k6-clock-errors-expire-records](bugs/k6-clock-errors-expire-records.md): One wrong clock at `config set retention` lifted the rate limit of the cutoff (partly fixed).
 - [k7-restored-witness](bugs/k7-restored-witness.md): A node whose disk and witness are rolled back together counts as verified (partly fixed).
 - [k9-second-init-on-wiped-seeds](bugs/k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (partly fixed).
-- [large-batch-delays-others](bugs/large-batch-delays-others.md): A large HTTP batch for an unavailable range delays other large requests (open).
 - [lost-range-blocks-healthy-writes](bugs/lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
+- [many-buckets-stall-event-loop](bugs/many-buckets-stall-event-loop.md): A checkpoint holds its event loop in proportion to the buckets (narrowed).
 - [missed-retirement-stops-recovered-group](bugs/missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
 - [new-clients-collapse-on-many-buckets](bugs/new-clients-collapse-on-many-buckets.md): New writers fail three quarters of their inserts on 325,000 buckets (open).
 - [new-writer-downloads-index](bugs/new-writer-downloads-index.md): A new writer of 20 routes downloads 619 KB of index to find 3 KB of descriptors (open).
@@ -237,14 +237,9 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [recovery-misses-unknown-node](bugs/recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
 - [recovery-reverts-settings](bugs/recovery-reverts-settings.md): The suspension of `retention` reached the survivor only by gossip (partly fixed).
 - [released-address-binds-foreign-cluster](bugs/released-address-binds-foreign-cluster.md): One foreign seed wins if another seed has the address of its stopped node.
-- [repair-skips-power-off-check](bugs/repair-skips-power-off-check.md): `repair` declares former nodes dead without the check that they are powered off (open).
 - [replay-exceeds-memory-limit](bugs/replay-exceeds-memory-limit.md): The first start with a lower memory limit loads the whole log of the previous run (open).
 - [retention-unconfirmed-in-outage](bugs/retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
 - [reverted-disks-drop-backed-up-records](bugs/reverted-disks-drop-backed-up-records.md): After a reversion of all disks, an increment silently dropped records (narrowed).
-- [route-interval-keeps-unselected-blocks](bugs/route-interval-keeps-unselected-blocks.md): A scan of a route interval holds every record that it skipped (open).
-- [route-interval-transfers-history](bugs/route-interval-transfers-history.md): A scan of the last minute of all routes transfers their history (open).
-- [route-list-scans-depose-leaders](bugs/route-list-scans-depose-leaders.md): Concurrent scans of long route lists depose leaders and fail other clients' inserts (open).
-- [salvage-merge-revives-erased-keys](bugs/salvage-merge-revives-erased-keys.md): The merge inserts a key that the cluster wrote and erased again (open).
 - [scan-misses-sustain-collapse](bugs/scan-misses-sustain-collapse.md): After a pause of 3 s, most scans fail for over a minute at a load that succeeded before it (open).
 - [shrink-fails-idle-clients](bugs/shrink-fails-idle-clients.md): After a large shrink, an idle client's first read can spend its timeout on powered-off machines (open).
 - [slow-link-streams-fail](bugs/slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).
@@ -292,8 +287,10 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [broken-link-withholds-ranges](bugs/broken-link-withholds-ranges.md): One broken link kept a recovered group's ranges withheld (fixed).
 - [buckets-listing-skips-moving-range](bugs/buckets-listing-skips-moving-range.md): `buckets` could omit or repeat a range that was moving (fixed).
 - [buckets-omits-unavailable-ranges](bugs/buckets-omits-unavailable-ranges.md): `buckets` exited with 0 and omitted the ranges of a group that was down (fixed).
+- [bulk-load-leaves-long-rebalancing](bugs/bulk-load-leaves-long-rebalancing.md): After a bulk load, an idle cluster keeps handing off ranges for minutes.
 - [burst-deposes-leader](bugs/burst-deposes-leader.md): A burst of client packets that outlasted the election timeout deposed a working leader.
 - [busy-client-keeps-removed-contacts](bugs/busy-client-keeps-removed-contacts.md): After all machines were replaced, an open client had one live contact.
+- [busy-writer-starves-behind-loaders](bugs/busy-writer-starves-behind-loaders.md): A busy client's single inserts are queued as bulk writes, and fail beside a bulk load.
 - [cancelled-wait-ends-async-stream](bugs/cancelled-wait-ends-async-stream.md): After one cancelled wait, an asyncio stream ended without an error (fixed).
 - [chain-backup-outlasts-timeout](bugs/chain-backup-outlasts-timeout.md): A run failed only after nine timeouts (fixed).
 - [chain-hides-previous-release-backup](bugs/chain-hides-previous-release-backup.md): `restore` ignored a newer plain backup in a chain's directory (fixed).
@@ -390,11 +387,13 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [expired-client-keeps-writing](bugs/expired-client-keeps-writing.md): An expired certificate kept its rights on open connections.
 - [expired-client-outcome-unknown](bugs/expired-client-outcome-unknown.md): The first write after a client's certificate had expired ended as `outcome_unknown`.
 - [expired-retry-never-ends](bugs/expired-retry-never-ends.md): One node's crash failed a restore that had expired records.
+- [export-nests-plain-values](bugs/export-nests-plain-values.md): A value that is no JSON object becomes a member if its export is imported (no fix).
 - [extra-delimiter-shifts-cells](bugs/extra-delimiter-shifts-cells.md): `import` stored a row with an unquoted delimiter in shifted columns.
 - [failed-start-pins-threads](bugs/failed-start-pins-threads.md): After a failed start with more threads, a node refused its previous `--threads`.
 - [failing-leader-blocks-group](bugs/failing-leader-blocks-group.md): A leader that could not write its segment files blocked its group.
 - [failing-spare-blocks-rebuilds](bugs/failing-spare-blocks-rebuilds.md): One spare node with a failing disk blocked every rebuild.
 - [failover-stalls-write-twice](bugs/failover-stalls-write-twice.md): A write with an outdated image waited twice for one silent leader.
+- [filtered-route-list-blocks-loops](bugs/filtered-route-list-blocks-loops.md): One filtered scan of a list of routes blocks the event loops for seconds.
 - [finished-batches-block-writes](bugs/finished-batches-block-writes.md): Completed batches of other clients made an idle group refuse writes.
 - [follower-exhausts-log-on-full-disk](bugs/follower-exhausts-log-on-full-disk.md): A follower used up the log space of a full disk (fixed).
 - [follower-waits-interval-after-failure](bugs/follower-waits-interval-after-failure.md): `changes --follow` waited its whole interval after a failed window (fixed).
@@ -423,6 +422,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [held-insert-recreates-erased-key](bugs/held-insert-recreates-erased-key.md): An insert that a handoff had held recreated an erased key.
 - [hot-route-recovers-late](bugs/hot-route-recovers-late.md): A hot route's inserts still took over 250 ms in the fourth second after a failure.
 - [http-batch-timeout-multiplied](bugs/http-batch-timeout-multiplied.md): An HTTP batch went on after a slice had timed out, and could reorder a key.
+- [http-batches-refuse-single-inserts](bugs/http-batches-refuse-single-inserts.md): One job's HTTP batches make a node refuse other callers' single inserts.
 - [http-continued-read-as-false](bugs/http-continued-read-as-false.md): `continued=True` was read as false.
 - [http-exception-ends-node](bugs/http-exception-ends-node.md): An exception in an HTTP handler would end the process (fixed).
 - [http-header-limit-bypassed](bugs/http-header-limit-bypassed.md): One HTTP header could exhaust a node's memory.
@@ -489,6 +489,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [key-column-value](bugs/key-column-value.md): `--key-column value` dropped the other of two columns.
 - [kill-in-witness-update-marks-loss](bugs/kill-in-witness-update-marks-loss.md): A kill between two stores marked an intact replica.
 - [killed-start-unverifies-node](bugs/killed-start-unverifies-node.md): A kill during the first sync of a start made every replica unverified.
+- [large-batch-delays-others](bugs/large-batch-delays-others.md): A large HTTP batch for an unavailable range delays other large requests.
 - [large-lost-writes-block-others](bugs/large-lost-writes-block-others.md): Large writes to a lost range made the same client's healthy writes fail as `overloaded`.
 - [large-part-empty-backup](bugs/large-part-empty-backup.md): `backup` with a large `--part-size` wrote empty parts and exited 0.
 - [large-value-deposes-leader](bugs/large-value-deposes-leader.md): On links of 30 Mbit/s, a put of 1 MiB deposed every leader.
@@ -544,6 +545,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [old-node-joins-during-finalize](bugs/old-node-joins-during-finalize.md): An old node could join between the last check and the publication.
 - [old-pause-disables-failover](bugs/old-pause-disables-failover.md): After one node's pause had ended, a client's write timed out in the next fault.
 - [old-release-destroys-upgraded-directory](bugs/old-release-destroys-upgraded-directory.md): 0.5.0 started on a directory of 0.6.0 and deleted its segment files.
+- [old-seed-skips-copy-check](bugs/old-seed-skips-copy-check.md): `node remove` released the only retained copy if its seed ran 0.7.0 (fixed).
 - [old-seed-skips-powered-off-check](bugs/old-seed-skips-powered-off-check.md): A seed of 0.7.0 accepted a forced recovery without `--powered-off`.
 - [old-write-blocks-group](bugs/old-write-blocks-group.md): One old write blocked all of a client's later writes to its group.
 - [one-down-node-withholds-ranges](bugs/one-down-node-withholds-ranges.md): One down node keeps every recovered range withheld (fixed).
@@ -627,6 +629,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [repair-omits-lost-source](bugs/repair-omits-lost-source.md): `repair` did not say that the source of a staged copy was lost.
 - [repair-onto-full-disk](bugs/repair-onto-full-disk.md): A rebuild or a drain moved replicas onto a full disk, and every write was then refused.
 - [repair-restarts-retention-cutoff](bugs/repair-restarts-retention-cutoff.md): A recreated range kept and accepted expired records.
+- [repair-skips-power-off-check](bugs/repair-skips-power-off-check.md): `repair` declares former nodes dead without the check that they are powered off.
 - [repeated-generation-reuses-terms](bugs/repeated-generation-reuses-terms.md): Replicas differed silently if a confirmed old disk predated an earlier `confirm-disks` (fixed).
 - [repeated-hour-is-ambiguous](bugs/repeated-hour-is-ambiguous.md): The dashboard showed the repeated hour of a clock change twice.
 - [repeated-midnight-splits-day](bugs/repeated-midnight-splits-day.md): `--interval` miscounted where a clock change repeats the start of an interval (fixed).
@@ -663,6 +666,9 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [rollback-list-omits-public-urls](bugs/rollback-list-omits-public-urls.md): The steps for going back omitted a new option.
 - [rotated-addresses-fail-requests](bugs/rotated-addresses-fail-requests.md): Open clients timed out after all nodes had restarted at each other's addresses.
 - [route-check-skips-groups](bugs/route-check-skips-groups.md): A writer of several groups checked the members of only some.
+- [route-interval-keeps-unselected-blocks](bugs/route-interval-keeps-unselected-blocks.md): A scan of a route interval holds every record that it skipped.
+- [route-interval-transfers-history](bugs/route-interval-transfers-history.md): A scan of the last minute of all routes transfers their history.
+- [route-list-scans-depose-leaders](bugs/route-list-scans-depose-leaders.md): Concurrent scans of long route lists depose leaders and fail other clients' inserts.
 - [route-order](bugs/route-order.md): Key bounds over several routes omitted or included routes with `-`, `.` or a space (fixed).
 - [route-trim-selects-other-route](bugs/route-trim-selects-other-route.md): A route that ends in a no-break space selected another route.
 - [rows-above-header-are-dropped](bugs/rows-above-header-are-dropped.md): `import` discarded valid rows above the header.
@@ -671,8 +677,10 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [safe-to-stop-ignores-cut-link](bugs/safe-to-stop-ignores-cut-link.md): `safe-to-stop` approved a leader whose followers could not reach each other.
 - [salvage-contains-refused-insert](bugs/salvage-contains-refused-insert.md): `salvage` stored an insert that the cluster had refused.
 - [salvage-ignores-missing-directory](bugs/salvage-ignores-missing-directory.md): `salvage` exited with 0 although a group's directory or an event loop's files were missing.
+- [salvage-merge-revives-erased-keys](bugs/salvage-merge-revives-erased-keys.md): The merge inserts a key that the cluster wrote and erased again.
 - [salvage-misses-damaged-commit-times](bugs/salvage-misses-damaged-commit-times.md): `salvage` found no damage in a commit time column.
 - [salvage-needs-symbolic-links](bugs/salvage-needs-symbolic-links.md): `salvage` reported intact copies as corrupt if `--output` had no symbolic links.
+- [saturated-nodes-exchange-leaderships](bugs/saturated-nodes-exchange-leaderships.md): equally saturated nodes transfer leaderships.
 - [scan-ignores-failed-close](bugs/scan-ignores-failed-close.md): `scan > FILE` exited with 0 after an error that only `close` reports (fixed).
 - [scan-parts-exceed-frame](bugs/scan-parts-exceed-frame.md): A scan's reply exceeded a frame if its parts had large versions or long bounds.
 - [scrubber-rate-divided](bugs/scrubber-rate-divided.md): The scrubber ran at a sixth of its rate if one group had a node's data.
@@ -716,6 +724,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [stale-routes-replace-contacts](bugs/stale-routes-replace-contacts.md): In an outage, a client replaced its live contacts with departed nodes.
 - [status-hides-ownerless-ranges](bugs/status-hides-ownerless-ranges.md): `status` reported a healthy cluster while ranges had no owner.
 - [status-lists-moved-ranges-as-unavailable](bugs/status-lists-moved-ranges-as-unavailable.md): `status` listed available ranges as unavailable.
+- [status-opens-connection-to-every-node](bugs/status-opens-connection-to-every-node.md): One node makes a TLS handshake with every event loop for each report.
 - [stop-after-drain-expires-leases](bugs/stop-after-drain-expires-leases.md): Stopping two drained nodes of a cluster of three left active ones without leases.
 - [stop-after-drain-orphans-group](bugs/stop-after-drain-orphans-group.md): Stopping nodes when `node drain` or `node remove` returned orphaned a group.
 - [stop-token-ignored-before-binding](bugs/stop-token-ignored-before-binding.md): A stopped scan of a new client waited for its timeout.
