@@ -97,6 +97,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [slow-leader-of-a-busy-group](slow-leader-of-a-busy-group.md): Why moves are not the scan tail on 200 servers, and a rule for transfers that was not adopted.
 - [placement-under-saturation](placement-under-saturation.md): Busy targets, slow spreads, and the remedies tried.
 - [sweep-rotation](sweep-rotation.md): Even nodes after a bulk load.
+- [busy-relays](busy-relays.md): A hot group's members stop relaying for others in a cold start.
 
 ## Writes and overload
 

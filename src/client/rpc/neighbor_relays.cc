@@ -19,9 +19,9 @@ void NeighborRelays::SelectRelays(std::span<const Peer> nodes) {
   }
 }
 
-const Peer* NeighborRelays::FindRelay(NodeId leader) const {
+const Peer* NeighborRelays::FindRelay(NodeId leader, std::size_t class_offset) const {
   if (relays_.empty()) return nullptr;
-  const Peer& relay = relays_[GetClassIndex(leader)];
+  const Peer& relay = relays_[(GetClassIndex(leader) + class_offset) % relays_.size()];
   return relay.id == NodeId{} ? nullptr : &relay;
 }
 

@@ -17,7 +17,8 @@ class NeighborRelays {
   // `nodes` are the whole cluster. The same nodes yield the same relays.
   void SelectRelays(std::span<const Peer> nodes);
   // Returns nullptr if no node of the class of `leader` is known. May return `leader` itself.
-  const Peer* FindRelay(NodeId leader) const;
+  // A `class_offset` selects one of the following classes instead.
+  const Peer* FindRelay(NodeId leader, std::size_t class_offset = 0) const;
 
  private:
   std::size_t GetClassIndex(NodeId node) const;

@@ -17,6 +17,8 @@ constexpr std::size_t kMinGroupsOfLargeCluster = 64;
 // handshake.
 constexpr std::size_t kMinLeadersForNeighborRelays = 24;
 constexpr Duration kMaxIdleTime = std::chrono::seconds(10);
+constexpr Duration kBusyRelayAvoidanceTime = std::chrono::seconds(10);
+constexpr std::size_t kMaxSubstituteClasses = 4;
 
 }  // namespace
 
@@ -56,6 +58,7 @@ void RelayTable::ApplyReply(GroupId group, GroupId owner, const Peer* used_relay
                             const wire::WriteReply& reply) {
   if (used_relay != nullptr && reply.is_relay_cut_off())
     return HandleCutOffRelay(group, *used_relay);
+  if (used_relay != nullptr && reply.header().busy_percent() > 0) AvoidBusyRelay(*used_relay);
   if (!reply.relays().empty()) {
     const Peer relay = FromWire(reply.relays(0));
     // The used relay serves until the new one is connected. A later reply names that one again.
@@ -148,12 +151,36 @@ void RelayTable::PreferNeighborRelay(GroupId group, const Peer& leader) {
     return;
   }
   const Peer* neighbor = context_.view.neighbor_relays().FindRelay(leader.id);
-  if (neighbor == nullptr || context_.health.NeedsProbe(*neighbor) ||
-      context_.health.GetSuspicion(*neighbor) >= Suspicion::kSilent) {
-    return;
-  }
+  if (!IsUsable(neighbor)) neighbor = FindSubstituteRelay(leader.id);
+  if (neighbor == nullptr) return;
   context_.runtime.HitProbe("client.neighbor_relay_chosen");
   entry.assigned_relay = *neighbor;
+}
+
+bool RelayTable::IsUsable(const Peer* relay) const {
+  if (relay == nullptr) return false;
+  const auto busy = busy_relays_.find(relay->id);
+  return (busy == busy_relays_.end() || context_.runtime.Now() >= busy->second) &&
+         !context_.health.NeedsProbe(*relay) &&
+         context_.health.GetSuspicion(*relay) < Suspicion::kSilent;
+}
+
+const Peer* RelayTable::FindSubstituteRelay(NodeId node) const {
+  for (std::size_t offset = 1; offset <= kMaxSubstituteClasses; ++offset) {
+    const Peer* relay = context_.view.neighbor_relays().FindRelay(node, offset);
+    if (IsUsable(relay) && context_.transport->GetHandshakeTime(*relay)) return relay;
+  }
+  return nullptr;
+}
+
+void RelayTable::AvoidBusyRelay(const Peer& relay) {
+  const TimePoint now = context_.runtime.Now();
+  absl::erase_if(busy_relays_, [now](const auto& entry) { return now >= entry.second; });
+  busy_relays_[relay.id] = now + kBusyRelayAvoidanceTime;
+  if (const Peer* substitute = FindSubstituteRelay(relay.id)) {
+    context_.runtime.HitProbe("client.busy_relay_replaced");
+    ReplaceRelay(relay, *substitute);
+  }
 }
 
 // Thousands of handshakes would saturate the leader of a group that has just become hot, only for

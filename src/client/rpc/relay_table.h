@@ -49,6 +49,11 @@ class RelayTable {
   Entry& RenewEntry(GroupId group);
   // Replaces the common relay of `group`, which has an entry, with a neighbor of `leader`.
   void PreferNeighborRelay(GroupId group, const Peer& leader);
+  bool IsUsable(const Peer* relay) const;
+  // Returns a usable and connected relay of one of the classes that follow that of `node`, or
+  // nullptr.
+  const Peer* FindSubstituteRelay(NodeId node) const;
+  void AvoidBusyRelay(const Peer& relay);
   void HandleCutOffRelay(GroupId group, const Peer& relay);
   // Returns false until `leader` has accepted a relayed write and asked for no relay, and while
   // another leader's handshake is pending.
@@ -62,7 +67,8 @@ class RelayTable {
   int first_write_count_ = 0;
   // The leaders without a connection that have answered a relayed write and asked for no relay.
   absl::btree_set<NodeId> connectable_leaders_;
-  absl::btree_set<NodeId> relayed_leaders_;  // The first few whose first write was relayed.
+  absl::btree_set<NodeId> relayed_leaders_;         // The first few whose first write was relayed.
+  absl::btree_map<NodeId, TimePoint> busy_relays_;  // Until when each is avoided.
   Peer connecting_leader_;
   TimePoint connection_deadline_;
   bool is_connecting_to_relay_ = false;

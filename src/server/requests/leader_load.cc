@@ -32,4 +32,11 @@ bool HasTypicalWriteRate(BucketHost& buckets, GroupId group) {
   return similar_count >= std::max(kMinSimilarGroups, buckets.groups().size() / 2);
 }
 
+std::uint32_t ComputeBusyThresholdPercent(const Membership& membership) {
+  constexpr std::uint32_t kMarginPercent = 10;
+  std::size_t total_percent = 0;
+  for (const auto& [id, node] : membership.nodes()) total_percent += node.load.busy_percent;
+  return total_percent / membership.nodes().size() + kMarginPercent;
+}
+
 }  // namespace rpstore

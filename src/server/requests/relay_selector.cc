@@ -41,7 +41,6 @@ constexpr std::uint64_t kRequestsPerUrgentMove = 2;
 // A node that is busier than this, and than the mean by the margin, keeps its clients relaying. As
 // a delegate, it takes no clients from less busy relays.
 constexpr std::uint32_t kMaxConnectingBusyPercent = 80;
-constexpr std::uint32_t kConnectingMarginPercent = 10;
 // Above this, a TLS node spends ever less on handshakes, and lets the batches of its other groups
 // fill for longer. The longest interval leaves a reply time to precede the client's first poll.
 constexpr std::uint32_t kMinSavingBusyPercent = 55;
@@ -219,10 +218,7 @@ bool RelaySelector::ShouldDeferConnections() const {
   const std::uint32_t busy_percent = context_.runtime.GetLoad().GetBusyPercent();
   if (!context_.runtime.network().UsesTls() || busy_percent <= kMaxConnectingBusyPercent)
     return false;
-  const auto& nodes = context_.membership.nodes();
-  std::size_t total_percent = 0;
-  for (const auto& [id, node] : nodes) total_percent += node.load.busy_percent;
-  return busy_percent > total_percent / nodes.size() + kConnectingMarginPercent;
+  return busy_percent > ComputeBusyThresholdPercent(context_.membership);
 }
 
 bool RelaySelector::DrawDeferral() const {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "routing/wire_conversion.h"
+#include "server/requests/leader_load.h"
 
 namespace rpstore {
 namespace {
@@ -29,6 +30,8 @@ constexpr Duration kLatencyLifetime = std::chrono::seconds(1);
 constexpr Duration kMaxUnacknowledgedTime = std::chrono::milliseconds(600);
 constexpr Duration kBatchTimeout = std::chrono::seconds(5);
 constexpr int kLookupsPerLeaderSilence = 4;
+// In a cold start, relaying takes a third of every node's time, which a hot group's members lack.
+constexpr std::uint32_t kMinSheddingBusyPercent = 80;
 
 }  // namespace
 
@@ -291,16 +294,29 @@ void WriteRelay::FinishBatch(const Destination& destination, std::uint64_t batch
   ReplyToClients(batch, result, is_answered);
 }
 
+bool WriteRelay::IsBusierThanPeers(std::uint32_t busy_percent) {
+  constexpr Duration kMeanLifetime = std::chrono::milliseconds(250);
+  if (const TimePoint now = context_.runtime.Now(); now >= busy_threshold_time_ + kMeanLifetime) {
+    busy_threshold_time_ = now;
+    busy_threshold_percent_ = ComputeBusyThresholdPercent(context_.membership);
+  }
+  return busy_percent > busy_threshold_percent_;
+}
+
 void WriteRelay::ReplyToClients(const Batch& batch, const Result<Incoming>& result,
                                 bool is_answered) {
   const bool is_undelivered = !result && result.error().code() == StatusCode::kUnavailable;
+  const std::uint32_t busy_percent = context_.runtime.GetLoad().GetBusyPercent();
+  const bool sheds_clients =
+      busy_percent > kMinSheddingBusyPercent && IsBusierThanPeers(busy_percent);
   int index = 0;
   for (const PendingRequest& request : batch) {
-    const wire::WriteReply* reply = is_answered ? &replies_.replies(index++) : nullptr;
+    wire::WriteReply* reply = is_answered ? replies_.mutable_replies(index++) : nullptr;
     if (is_undelivered || (reply != nullptr && reply->codes().empty())) {
       context_.runtime.HitProbe("relay.request_declined");
       on_declined_(request.incoming);
     } else if (reply != nullptr) {
+      if (sheds_clients) reply->mutable_header()->set_busy_percent(busy_percent);
       context_.transport.Reply(request.incoming.reply_token, *reply, {});
     } else {
       ReplyWithUnknownOutcome(request, result ? "malformed reply" : result.error().message(), {});

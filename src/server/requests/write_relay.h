@@ -77,6 +77,7 @@ class WriteRelay {
                                const wire::ReplyHeader& header);
   void FinishBatch(const Destination& destination, std::uint64_t batch_id,
                    const Result<Incoming>& result);
+  bool IsBusierThanPeers(std::uint32_t busy_percent);
   // `is_answered` says that `replies_` holds the replies to `batch`.
   void ReplyToClients(const Batch& batch, const Result<Incoming>& result, bool is_answered);
 
@@ -92,7 +93,9 @@ class WriteRelay {
   std::uint64_t last_batch_id_ = 0;
   Duration mean_batch_latency_{};  // Over all leaders.
   TimePoint last_reply_time_;
-  wire::RelayedWrites message_;  // Reused, as is `replies_`, to avoid allocations.
+  std::uint32_t busy_threshold_percent_ = 0;
+  TimePoint busy_threshold_time_;  // When it was computed.
+  wire::RelayedWrites message_;    // Reused, as is `replies_`, to avoid allocations.
   wire::RelayedReplies replies_;
 };
 

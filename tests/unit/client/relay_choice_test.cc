@@ -210,6 +210,37 @@ TEST_F(RelayChoiceTest, OnlyATlsClientOfManyLeadersUsesTheirNeighborsAndNoSilent
   }
 }
 
+TEST_F(RelayChoiceTest, BusyRelayIsReplacedOnlyByAConnectedOneAndThenAvoided) {
+  std::vector<Peer> nodes;
+  for (const Peer& node : nodes_) {
+    SimulatedMachine& machine = world_.AddMachine();
+    nodes.push_back({node.id, machine.address()});
+    Transport& server = machine.Own(Transport::Create(machine.StartProcess(), {.self = node.id}));
+    ASSERT_TRUE(server.Listen(machine.address()).ok());
+  }
+  context_.view.SampleContacts(nodes);
+  const Peer busy_relay = *context_.view.neighbor_relays().FindRelay(nodes[0].id);
+  const Peer substitute = *context_.view.neighbor_relays().FindRelay(nodes[0].id, 2);
+  const auto apply_reply = [this](const Peer& relay, std::uint32_t busy_percent) {
+    wire::WriteReply reply;
+    reply.add_codes(ToInteger(StatusCode::kOk));
+    reply.set_keeps_relay(true);
+    reply.mutable_header()->set_busy_percent(busy_percent);
+    relays_.ApplyReply(kFirstGroup, kFirstGroup, &relay, reply);
+    return GetRelay(kFirstGroup);
+  };
+  relays_.AssignRelay(kFirstGroup, busy_relay);
+  EXPECT_EQ(apply_reply(busy_relay, 95), busy_relay);
+  for (const Peer& peer : {busy_relay, substitute}) {
+    context_.transport->Call(peer, MessageType::kPing, wire::RequestHeader(), {},
+                             std::chrono::seconds(1), [](const Result<Incoming>&) {});
+  }
+  world_.RunFor(std::chrono::milliseconds(100));
+  EXPECT_EQ(apply_reply(busy_relay, 0), busy_relay);
+  EXPECT_EQ(apply_reply(busy_relay, 95), substitute);
+  EXPECT_EQ(apply_reply(substitute, 95), substitute);
+}
+
 TEST_F(RelayChoiceTest, FailingRelaysAreReplacedByEveryContactInTurn) {
   context_.view.SampleContacts(std::span(nodes_).first(5));
   OfferRelay(kFirstGroup, nodes_[50], /*allows_common_relay=*/true);
