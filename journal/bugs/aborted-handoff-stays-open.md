@@ -1,13 +1,14 @@
-# aborted-handoff-stays-open: an aborted handoff to a group that never started hid ownerless keys from two checks (partly fixed)
+# aborted-handoff-stays-open: an aborted handoff to a group that never started stayed open, and hid ownerless keys from two checks
 
 **Found by:** a model-run reading of `DeliverDecision`; reproduced in the simulator.
 
-**Symptom:** The source repeats the decision for good. Its range is served and can move, and `repair` closes the attempt. But any open handoff counted as the
+**Symptom:** The source repeated the decision for good, and could not retire until `repair` closed the attempt. Any open handoff also counted as the
 explanation of a gap in the key space, so `status` and `node remove --dead` would not have looked for a group that no running voter knows.
 
-**Fix:** `AssessCompleteness` ignores aborted handoffs. The attempt itself stays open until `repair`: a missing route does not prove that the target has staged nothing.
+**Cause:** Only the target's confirmation or retirement ended an attempt. A missing route does not prove that the target has staged nothing.
 
-**Cost of that:** a few messages per second, and the source cannot retire.
+**Fix:** `AssessCompleteness` ignores aborted handoffs. If the target has had no route in two rounds 30 s apart, `AbortedHandoffCollector` asks every node. It ends the attempt if no node holds the target, and too few hosts are silent to hide a group.
 
-**Tests:** `ClassificationTest.Completeness`, `OrphanedRouteTest.AbortedHandoffToAGroupThatNeverStartedLosesNothing`.
-`AbortedHandoffToAGroupThatNeverStartedEndsWithNoOperator` is the expected failure.
+**Cost:** one report from every node each 30 s, while such an attempt is open.
+
+**Tests:** `ClassificationTest.Completeness`, and the three `OrphanedRouteTest.AbortedHandoff` tests.

@@ -5,6 +5,7 @@
 #include <map>
 #include <utility>
 
+#include "controller/aborted_handoff_collector.h"
 #include "controller/balancer.h"
 #include "controller/bucket_merger.h"
 #include "controller/bucket_scatterer.h"
@@ -85,6 +86,7 @@ class NodeController final : public Controller {
     follower_reads_.SendReports();
     if (context_.membership.cluster_id() == ClusterId{}) return;
     retired_state_collector_.RunRound();
+    aborted_handoff_collector_.RunRound();
     initializer_.CreateFirstBucket([](const Status& /*status*/) {});
     bootstrapper_.BootstrapMissingGroups();
     releaser_.ReleaseLeadershipsWithoutLease();
@@ -151,6 +153,7 @@ class NodeController final : public Controller {
   RestartConfirmer restart_confirmer_{context_};
   RouteCollector route_collector_{context_};
   RetiredStateCollector retired_state_collector_{context_};
+  AbortedHandoffCollector aborted_handoff_collector_{context_};
   LeadershipReleaser releaser_{context_};
   FollowerReads follower_reads_{context_};
   RangeMover mover_{context_, follower_reads_};

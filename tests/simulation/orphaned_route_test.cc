@@ -8,7 +8,6 @@
 #include "lease/lease_grantor.h"
 #include "raft/generation.h"
 #include "simulation/harness/sim_cluster.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -56,7 +55,8 @@ class OrphanedRouteTest : public testing::TestWithParam<std::uint64_t> {
     cluster_.machine(InterruptFounding()).disk().Wipe();
     cluster_.FindLeader("key")->HandOff(KeyRange::All(), route_, [](const Status& /*status*/) {});
     ASSERT_TRUE(cluster_.HealAll().ok());
-    world_.RunFor(2min);
+    ASSERT_TRUE(world_.RunUntil([&] { return CountNodesWithRoute() == 0; }, 2min));
+    world_.RunFor(10s);
     ASSERT_GT(world_.GetProbeCount("handoff.abort_applied"), 0);
     ASSERT_NE(cluster_.FindLeader("key"), nullptr);
   }
@@ -137,9 +137,23 @@ TEST_P(OrphanedRouteTest, AbortedHandoffToAGroupThatNeverStartedLosesNothing) {
 
 TEST_P(OrphanedRouteTest, AbortedHandoffToAGroupThatNeverStartedEndsWithNoOperator) {
   ASSERT_NO_FATAL_FAILURE(AbortHandoffToGroupThatNeverStarted());
-  ASSERT_EQ(CountNodesWithRoute(), 0);
-  EXPECT_KNOWN_BUG("aborted-handoff-stays-open",
-                   cluster_.FindLeader("key")->ListOpenHandoffs().empty());
+  world_.RunFor(70s);
+  EXPECT_TRUE(cluster_.FindLeader("key")->ListOpenHandoffs().empty());
+  EXPECT_EQ(client_.Get("key"), "value");
+  ExpectHealthyCluster();
+}
+
+TEST_P(OrphanedRouteTest, AbortedHandoffStaysOpenWhileSilentNodesMayHoldItsTarget) {
+  ASSERT_NO_FATAL_FAILURE(AbortHandoffToGroupThatNeverStarted());
+  const std::vector<std::size_t> replicas = cluster_.FindReplicaNodes("key");
+  std::size_t crashed_count = 0;
+  for (std::size_t index = 0; crashed_count < 3; ++index) {
+    if (absl::c_linear_search(replicas, index)) continue;
+    cluster_.machine(index).Crash();
+    ++crashed_count;
+  }
+  world_.RunFor(70s);
+  EXPECT_EQ(cluster_.FindLeader("key")->ListOpenHandoffs().size(), 1);
 }
 
 TEST_P(OrphanedRouteTest, RouteStaysWhileTheFounderMayReturn) {
