@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/harness/scenario_steps.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -84,8 +83,7 @@ TEST_P(LostRangeWriteTest, BurstFailsNoHealthyWrite) {
 
 TEST_P(LostRangeWriteTest, LargeBurstFailsNoHealthyWrite) {
   for (int count = 0; count < 4000; ++count) StartLostWrite(1, 10);
-  const Status status = client->Put("R17/1", "value");
-  EXPECT_INTERMITTENT_KNOWN_BUG("lost-range-blocks-healthy-writes", status.ok());
+  ExpectHealthyWriteWithin(2500ms);
 }
 
 TEST_P(LostRangeWriteTest, BatchesThatFillTheClientFailNoHealthyWrite) {

@@ -73,6 +73,8 @@ class GroupCaller {
   // A request that `is_direct` is not relayed. With group zero, the nodes in `miss_failures`, which
   // are those of the request's first key, are avoided.
   Attempt PlanAttempt(bool is_direct, TimePoint now, const RetryState& miss_failures = {});
+  // Returns the target of an attempt that goes neither to the leader nor to a relay.
+  const Peer& ChooseMember(const RetryState& miss_failures) const;
 
   // Call for every reply, even to an abandoned attempt.
   void RecordLatency(const Attempt& attempt, Duration retry_after);
@@ -128,7 +130,6 @@ class GroupCaller {
   bool IsRecipientProgressing(const Attempt& attempt, TimePoint now) const;
   void RecordForwarder(const Attempt& attempt);
   const Peer* ChooseRelay();
-  const Peer& ChooseMember(const RetryState& miss_failures) const;
   bool WasRecipientElectedSince(const Attempt& attempt) const;
   bool HasLostRecipient(const Attempt& attempt) const;
   void SuspectDeposedLeader(NodeId leader);

@@ -12,6 +12,9 @@ constexpr std::size_t kMaxStalledRequests = 2;
 // A node searches 250 ms for an owner before it refuses a write, so this passes 500 such writes a
 // second.
 constexpr std::size_t kMaxIsolatedRequests = 128;
+// These limit the requests that leave the order of the deadlines, and the time of their searches.
+constexpr std::size_t kMinRequestsPerPromotion = 4;
+constexpr std::size_t kSearchedPartsPerRequest = 512;
 // A client that has had no prompt reply for this long does not know the leader's load.
 constexpr Duration kMinIdleTime = std::chrono::seconds(1);
 // An election takes less.
@@ -48,7 +51,11 @@ TimePoint GroupWriter::Advance(TimePoint now) {
   const Duration min_remaining_time = std::min(caller_.GetExpectedLatency(), max_delay);
   if (RefuseParts(now + min_remaining_time, now) && IsOverloaded(now))
     shedding_until_ = now + max_delay;
-  while (!queue_.empty() && CanSend(now) && SendNextRequest(now)) continue;
+  for (bool has_progress = true; has_progress && !queue_.empty() && CanSend(now);) {
+    if (isolates_parts_ && caller_.HasUnavailableKeys(now)) PromoteOutermostPartIfDue();
+    has_progress = SendNextRequest(now);
+    queue_.RestoreOrder();
+  }
   slot_ = nullptr;
 
   TimePoint next_time = std::min(
@@ -60,6 +67,19 @@ TimePoint GroupWriter::Advance(TimePoint now) {
     if (time > now) next_time = std::min(next_time, time);
   }
   return next_time;
+}
+
+void GroupWriter::PromoteOutermostPartIfDue() {
+  if (++requests_since_promotion_ <
+      kMinRequestsPerPromotion + queue_.size() / kSearchedPartsPerRequest) {
+    return;
+  }
+  // Only the oldest request is watched for a stall, so a silent node would hold the part longer
+  // than the queue does.
+  if (!context_.health.HasJustAnswered(caller_.ChooseMember({}))) return;
+  requests_since_promotion_ = 0;
+  promotes_highest_key_ = !promotes_highest_key_;
+  queue_.PromoteOutermostPart(promotes_highest_key_);
 }
 
 bool GroupWriter::IsStalled(TimePoint now) const {

@@ -37,6 +37,9 @@ class GroupWriter {
   // Returns whether the queue needs a credit.
   bool HasBulkBacklog() const;
   // Returns false if the first part must wait.
+  // The keys of an unavailable range are adjacent, so the lowest or the highest queued key is the
+  // most likely to have an owner.
+  void PromoteOutermostPartIfDue();
   bool SendNextRequest(TimePoint now);
   PendingRequests::Parts TakeParts(std::size_t max_bytes, OwnerHint& owner);
   // Returns whether `slot_` is set, and otherwise waits for one.
@@ -77,6 +80,8 @@ class GroupWriter {
   TimePoint unserved_since_ = TimePoint::max();
   RequestSlots::Slot slot_;
   bool awaits_slot_ = false;
+  std::size_t requests_since_promotion_ = 0;
+  bool promotes_highest_key_ = false;
   TimePoint shedding_until_;
   TimePoint next_owner_check_time_;
   std::string unchecked_low_;         // CheckQueuedOwners continues at this key.

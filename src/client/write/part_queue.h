@@ -14,6 +14,7 @@ namespace rpstore::client {
 class PartQueue {
  public:
   bool empty() const { return parts_.empty(); }
+  std::size_t size() const { return parts_.size(); }
   const WritePart& front() const { return parts_.begin()->second; }
   std::size_t wire_bytes() const { return wire_bytes_; }
 
@@ -41,6 +42,25 @@ class PartQueue {
       }
     }
     return lowest;
+  }
+
+  // Moves the part with the lowest (highest, if `is_highest`) first key to the front, until the
+  // next call of RestoreOrder. Requires that the queue is not empty.
+  void PromoteOutermostPart(bool is_highest) {
+    auto part = parts_.extract(
+        std::min_element(parts_.begin(), parts_.end(), [=](const auto& left, const auto& right) {
+          return is_highest ? left.second.GetFirstKey() > right.second.GetFirstKey()
+                            : left.second.GetFirstKey() < right.second.GetFirstKey();
+        }));
+    part.key() = TimePoint::min();
+    parts_.insert(std::move(part));
+  }
+
+  void RestoreOrder() {
+    if (parts_.empty() || parts_.begin()->first != TimePoint::min()) return;
+    auto part = parts_.extract(parts_.begin());
+    part.key() = part.mapped().batch->deadline;
+    parts_.insert(std::move(part));
   }
 
   // Removes and returns the last part that `is_eligible`, and of which no attempt may have taken
