@@ -6,6 +6,8 @@ namespace rpstore {
 namespace {
 
 constexpr Duration kMinRefreshPeriod = std::chrono::seconds(30);
+// The buckets of a group may be scattered over thousands of pages.
+constexpr Duration kMinRefreshPeriodPerPage = std::chrono::milliseconds(250);
 // In case buckets appear without an event, as when the leader reopens its state.
 constexpr Duration kListingPeriod = std::chrono::minutes(1);
 // A connection fails within this time if its peer does not acknowledge a message.
@@ -57,8 +59,9 @@ void DescriptorPublisher::PublishEvent(const BucketEvent& event) {
   if (!event.is_leader || event.buckets.empty()) return;
   const bool changes_owner =
       event.kind != BucketEvent::Kind::kSplit && event.kind != BucketEvent::Kind::kMerged;
-  if (changes_owner) groups_[event.group].next_listing_time = {};
-  for (const KeyRange& page : context_.pages.ListPages(GetEnclosingRange(event.buckets))) {
+  const KeyRange range = GetEnclosingRange(event.buckets);
+  if (changes_owner) groups_[event.group].moved_ranges.Add(range);
+  for (const KeyRange& page : context_.pages.ListPages(range)) {
     PublishToPage(context_, page, SelectOverlapping(event.buckets, page), /*relayed=*/false);
     if (!changes_owner) continue;
     auto& publications = groups_[event.group].publications;
@@ -84,15 +87,26 @@ void DescriptorPublisher::RefreshPages(std::span<const KeyRange> changed_ranges)
     if (!group->replica().IsLeader()) continue;
     const GroupId id = group->replica().group();
     GroupPages& pages = groups_[id] = std::move(previous[id]);
+    const CoverageSet moved_ranges = std::exchange(pages.moved_ranges, {});
     if (now >= pages.next_listing_time) {
       pages.next_listing_time = now + kListingPeriod;
       UpdatePages(*group, KeyRange::All(), pages);
     } else {
       for (const KeyRange& range : changed_ranges) UpdatePages(*group, range, pages);
+      for (const KeyRange& range : moved_ranges.ListCovered(KeyRange::All()))
+        UpdatePages(*group, context_.pages.ExtendToPages(range), pages);
     }
+    const Duration period = std::max<Duration>(
+        kMinRefreshPeriod, kMinRefreshPeriodPerPage * std::ssize(pages.publications));
     for (auto& [low, publication] : pages.publications) {
+      // A holder that has restarted has lost its entries.
+      if (publication.refresh_time > now + 2 * kMinRefreshPeriod &&
+          std::ranges::any_of(publication.holders,
+                              [this](NodeId node) { return disconnect_times_.contains(node); })) {
+        publication.refresh_time = DrawRefreshTime(kMinRefreshPeriod);
+      }
       if (now >= publication.refresh_time) {
-        Publish(*group, {low, publication.page_high}, publication);
+        Publish(*group, {low, publication.page_high}, period, publication);
       } else if (publication.change_time > now - kMaxDisconnectDelay) {
         RepeatLostChange(*group, {low, publication.page_high}, publication);
       }
@@ -118,15 +132,18 @@ void DescriptorPublisher::UpdatePages(BucketGroup& group, KeyRange range, GroupP
   }
 }
 
-void DescriptorPublisher::Publish(BucketGroup& group, const KeyRange& page,
+TimePoint DescriptorPublisher::DrawRefreshTime(Duration period) {
+  return context_.runtime.Now() + period + Duration(context_.runtime.random()() % period.count());
+}
+
+void DescriptorPublisher::Publish(BucketGroup& group, const KeyRange& page, Duration refresh_period,
                                   Publication& publication) {
-  const Duration jitter(context_.runtime.random()() % kMinRefreshPeriod.count());
   const TimePoint now = context_.runtime.Now();
   if (publication.refresh_time == TimePoint() ||
       publication.change_time > now - kMaxDisconnectDelay)
     publication.change_time = now;
   publication.holders = context_.pages.GetHolders(page);
-  publication.refresh_time = now + kMinRefreshPeriod + jitter;
+  publication.refresh_time = DrawRefreshTime(refresh_period);
   PublishToPage(context_, page, group.ListBuckets(page, kMaxDescriptorsPerMessage, false),
                 /*relayed=*/false);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "index/index_context.h"
+#include "routing/coverage_set.h"
 
 namespace rpstore {
 
@@ -44,11 +45,15 @@ class DescriptorPublisher {
   // The pages that the buckets of one led group overlap.
   struct GroupPages {
     std::map<std::string, Publication> publications;  // By the page's low bound.
-    TimePoint next_listing_time;  // Of all its pages. A change of ownership makes that due.
+    TimePoint next_listing_time;                      // Of all its pages.
+    CoverageSet moved_ranges;                         // Since the previous call of RefreshPages.
   };
 
   void UpdatePages(BucketGroup& group, KeyRange range, GroupPages& pages);
-  void Publish(BucketGroup& group, const KeyRange& page, Publication& publication);
+  // Returns a time between one and two `period`s from now.
+  TimePoint DrawRefreshTime(Duration period);
+  void Publish(BucketGroup& group, const KeyRange& page, Duration refresh_period,
+               Publication& publication);
   // Publishes again to the holders whose connections may have lost the page's latest change.
   void RepeatLostChange(BucketGroup& group, const KeyRange& page, Publication& publication);
 

@@ -37,6 +37,10 @@ class PageDirectory {
 
   // Returns the page with the first (last, if `reverse`) key of `range`, which is not empty.
   KeyRange FindPage(const KeyRange& range, bool reverse = false) const;
+  // Returns the union of the pages that overlap `range`, which is not empty.
+  KeyRange ExtendToPages(const KeyRange& range) const {
+    return {FindPage(range).low, FindPage(range, /*reverse=*/true).high};
+  }
   // Returns the first (last, if `reverse`) `max_count` pages that overlap `range`, in scan order.
   std::vector<KeyRange> ListPages(KeyRange range, std::size_t max_count = SIZE_MAX,
                                   bool reverse = false) const;

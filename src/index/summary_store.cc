@@ -82,8 +82,7 @@ void SummaryStore::HandleInvalidation(const Incoming& incoming) {
   if (!incoming.ParseBody(message)) return;
   const KeyRange range = FromWire(message).Intersect(KeyRange::All());
   if (range.empty()) return;
-  const KeyRange pages{context_.pages.FindPage(range).low,
-                       context_.pages.FindPage(range, /*reverse=*/true).high};
+  const KeyRange pages = context_.pages.ExtendToPages(range);
   InvalidatePages(pages);
   unconfirmed_ranges_.back().Add(pages);
 }

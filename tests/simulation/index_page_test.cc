@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "index/index.pb.h"
 #include "index/page_directory.h"
 #include "protocol/frame.h"
 #include "simulation/harness/sim_cluster.h"
@@ -105,6 +106,32 @@ TEST_F(IndexPageTest, RestartedHolderFetchesItsPageFromAnother) {
   for (int count = 0; count < 600; ++count) ReadWithNewClient(record_count_);
   EXPECT_GT(world_.GetProbeCount("index.page_fetched"), 0);
   EXPECT_EQ(CountBroadcasts(), 0);
+}
+
+TEST_F(IndexPageTest, GroupOfManyPagesRefreshesThemRarelyUnlessAHolderRestarts) {
+  int publication_count = 0;
+  // Without handovers, the empty pages are not merged.
+  world_.network().SetFrameFilter([&](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    const Frame frame = DecodeFrame(bytes).value();
+    if (wire::DescriptorPublication message;
+        frame.header.type == MessageType::kPublishDescriptors &&
+        message.ParseFromString(std::string(frame.body.view())) && message.has_page()) {
+      ++publication_count;
+    }
+    return FrameFault{.drop = frame.header.type == MessageType::kHandOverPage};
+  });
+  for (int index = 0; index < 600; ++index)
+    cluster_.node(0)->context().membership.PublishPageBound(MakeKey(index), true);
+  world_.RunFor(10s);
+  ASSERT_GT(std::exchange(publication_count, 0), 600);
+  world_.RunFor(50s);
+  EXPECT_LT(std::exchange(publication_count, 0), 10);
+
+  const std::vector<std::size_t> replicas = cluster_.FindReplicaNodes(MakeKey(0));
+  cluster_.machine(replicas.back()).Crash();
+  ASSERT_TRUE(cluster_.StartNode(replicas.back()).ok());
+  world_.RunFor(65s);
+  EXPECT_GT(publication_count, 50);
 }
 
 }  // namespace
