@@ -19,4 +19,4 @@ An owner look-up of those two keys was rejected, since a client with `broadcast`
 
 **Cost:** Up to four broadcasts for each write to a lost range. A healthy key between two lost ranges of one route still waits for its turn.
 
-**Test:** `LostRangeWriteTest`, with all three kinds of addressing. `LargeBurstFailsNoHealthyWrite` passes within 2.5 s on each of twelve schedules.
+**Test:** `LostRangeWriteTest`, with all three kinds of addressing. `LargeBurstFailsNoHealthyWrite` took at most 1.0 s on each of twelve schedules.
