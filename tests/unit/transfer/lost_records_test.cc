@@ -191,7 +191,7 @@ class LossModel {
                        const std::function<bool(ChangeBatch)>& consume) {
     min_time_ = options.cursor.empty() ? 0 : std::stoull(options.cursor);
     ++clock_;
-    client::WindowState state({.min_commit_time = min_time_}, {}, !options.cursor.empty(), {});
+    client::WindowState state({.min_commit_time = min_time_}, {}, !options.cursor.empty(), {}, 0);
     AddPieces(state);
     client::WindowState reread_state = state.MakeRereadState();
     AddPieces(reread_state);
