@@ -4,7 +4,7 @@
 import argparse
 import math
 import time
-from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import Cluster, NamespaceNetwork, Node
@@ -14,14 +14,16 @@ from harness.sharded_load import ShardedLoad, add_ramp_up_option
 from harness.timeline import SCAN_CLASSES, Histogram
 
 PHASES = ["steady", "kill", "pause", "stop", "rebuild"]
+ZONE_PHASES = ["kill-zone", "pause-zone"]
 FAULT_SECOND = 7
-OBSERVED_SECONDS = 5
 
 
 def parse_options() -> argparse.Namespace:
     parser = make_parser(__doc__)
-    parser.add_argument("--phases", nargs="+", choices=[*PHASES, "isolate"], default=PHASES,
-                        help="may repeat; with isolate, every node gets a network namespace")
+    parser.add_argument("--phases", nargs="+", choices=[*PHASES, *ZONE_PHASES, "isolate"],
+                        default=PHASES,
+                        help="may repeat; with isolate, every node gets a network namespace; "
+                             "a zone phase divides the nodes into three zones")
     parser.add_argument("--nodes", type=int, default=12, help="server processes, one core each")
     parser.add_argument("--client-cores", type=int, default=16, help="0 disables all pinning")
     parser.add_argument("--insert-threads", type=int, default=3, help="I/O threads of each shard")
@@ -30,6 +32,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--insert-rate", type=int, default=157_500, help="unbatched, per second")
     parser.add_argument("--scan-rate", type=int, default=1050, help="scans per second")
     parser.add_argument("--steady-seconds", type=int, default=600, help="time without a fault")
+    parser.add_argument("--fault-seconds", type=int, default=5,
+                        help="length of a fault, and measured time after it")
     add_ramp_up_option(parser, default_seconds=3)
     return parser.parse_args()
 
@@ -46,7 +50,7 @@ class FailoverBenchmark:
 
     def warm_up(self) -> None:
         """Lets placement spread the load."""
-        self._start_load(10).wait_for_report()
+        self._start_load(2 * self._options.fault_seconds).wait_for_report()
 
     def run_phase(self, phase: str) -> None:
         if phase == "steady":
@@ -57,16 +61,25 @@ class FailoverBenchmark:
         elif phase == "rebuild":
             self._measure_rebuild()
         else:
-            inject, recover = {"kill": (Node.kill, Node.start), "stop": (Node.stop, Node.start),
-                               "pause": (Node.pause, Node.resume),
-                               "isolate": (self._isolate_node, self._reconnect_node)}[phase]
-            run = self._start_load(2 * OBSERVED_SECONDS)
-            leader = self._fail_leader(inject)
-            self._sleep_until(FAULT_SECOND + OBSERVED_SECONDS)
-            recover(leader)
-            self._print_row(phase, run, OBSERVED_SECONDS)
-            self._print_row("  return", run, OBSERVED_SECONDS, FAULT_SECOND + OBSERVED_SECONDS)
+            self._measure_fault(phase)
         self._cluster.wait_until_healthy()
+
+    def _measure_fault(self, phase: str) -> None:
+        inject, recover = {
+            "kill": (Node.kill, Node.start), "stop": (Node.stop, Node.start),
+            "pause": (Node.pause, Node.resume),
+            "isolate": (self._isolate_node, self._reconnect_node)}[phase.removesuffix("-zone")]
+        seconds = self._options.fault_seconds
+        run = self._start_load(2 * seconds)
+        leader = self._wait_for_fault_and_find_leader()
+        nodes = self._cluster.nodes[leader.index % 3::3] if phase in ZONE_PHASES else [leader]
+        with ThreadPoolExecutor(len(nodes)) as executor:  # A kill waits for its process to exit.
+            list(executor.map(inject, nodes))
+        self._sleep_until(FAULT_SECOND + seconds)
+        for node in nodes:
+            recover(node)
+        self._print_row(phase, run, seconds)
+        self._print_row("  return", run, seconds, FAULT_SECOND + seconds)
 
     def _isolate_node(self, node: Node) -> None:
         assert self._network is not None
@@ -79,7 +92,8 @@ class FailoverBenchmark:
     def _measure_rebuild(self) -> None:
         self._cluster.run_command("config", "set", "replace-after", "2s")
         run = self._start_load(60)
-        leader = self._fail_leader(Node.kill)
+        leader = self._wait_for_fault_and_find_leader()
+        leader.kill()
         self._sleep_until(FAULT_SECOND + 2)
         self._cluster.wait_until_healthy()
         rebuild_seconds = math.ceil(time.time() - self._start_time) - (FAULT_SECOND + 2)
@@ -100,7 +114,7 @@ class FailoverBenchmark:
     def _sleep_until(self, second: float) -> None:
         time.sleep(max(0.0, self._start_time + second - time.time()))
 
-    def _fail_leader(self, inject: Callable[[Node], None]) -> Node:
+    def _wait_for_fault_and_find_leader(self) -> Node:
         def count_mutations(node: Node) -> float:
             return self._cluster.sum_metrics([node])["rpstore_mutations_total"]
 
@@ -109,7 +123,6 @@ class FailoverBenchmark:
         self._sleep_until(FAULT_SECOND - 1)
         leader = max(start_counts, key=lambda node: count_mutations(node) - start_counts[node])
         self._sleep_until(FAULT_SECOND + 0.1)
-        inject(leader)
         return leader
 
     def _count_elections(self) -> int:
@@ -120,7 +133,7 @@ class FailoverBenchmark:
         measurements = run.wait_for_report()["measurements"]
         timeline = measurements["timeline"][first:first + seconds]
         inserts, scans = Histogram(timeline, "insert"), Histogram(timeline, *SCAN_CLASSES)
-        print(f"{title:9} longest write {inserts.max_ms:4.0f} ms; p99: "
+        print(f"{title:10} longest write {inserts.max_ms:4.0f} ms; p99: "
               f"inserts {inserts.compute_quantile_ms():.1f}, "
               f"history scans {Histogram(timeline, 'scan_history').compute_quantile_ms():.1f}, "
               f"all scans {scans.compute_quantile_ms():.1f} ms; "
@@ -133,6 +146,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> None:
                  for index in range(options.nodes)]
     network = NamespaceNetwork() if "isolate" in options.phases else None
     with Cluster(directory, options.nodes, http=True, node_cpus=node_cpus, network=network,
+                 zone_count=3 if set(ZONE_PHASES) & set(options.phases) else 0,
                  client_cpus=select_cpus(options.nodes,
                                          options.nodes + options.client_cores)) as cluster:
         cluster.wait_until_groups_are_founded()
