@@ -9,9 +9,11 @@ from pathlib import Path
 from harness import Cluster
 from harness.script import create_run_directory, make_parser, select_cpus
 
-# In a closed loop, --insert-rate only sets the time scale of the dataset.
+# In a closed loop, --insert-rate only sets the time scale of the dataset. With its default, the
+# popular routes change about 50 times too often, so "saturated" also measures placement.
 SCENARIOS = {
     "saturated": "--closed-loop --writers 5000",
+    "saturated-steady": "--closed-loop --writers 5000 --insert-rate 100000",
     "tail": "--closed-loop --writers 5000 --routes 1",
     "batched": "--closed-loop --writers 512 --batch 100 --insert-rate 500000",
     "batched-pipelined": "--closed-loop --writers 16 --pipeline 48 --batch 100"
