@@ -20,6 +20,10 @@ bool NamesAddressedLeader(const wire::LocateReply& answer, const wire::WriteRequ
   });
 }
 
+void MergeAdjustment(const RecentRedirects::Adjustment& adjustment, wire::WriteReply& reply) {
+  if (adjustment) reply.mutable_header()->mutable_adjustment()->MergeFrom(*adjustment);
+}
+
 class ForwardedWrite
     : public TypedForwardedRequest<MessageType::kWrite, wire::WriteRequest, wire::WriteReply> {
  public:
@@ -28,6 +32,7 @@ class ForwardedWrite
   void SetFailure(const Status& status) override { SetRefusal(request(), status, reply()); }
   void FinishReply() override {
     reply().set_keeps_relay(request().relay_group() != 0);
+    MergeAdjustment(other_moves, reply());
     if (on_reply) on_reply();
   }
   bool IsMisdirected() const override {
@@ -35,6 +40,7 @@ class ForwardedWrite
   }
 
   Task on_reply;
+  RecentRedirects::Adjustment other_moves;
 };
 
 RoutingTarget GetRoutingTarget(const wire::WriteRequest& request) {
@@ -42,6 +48,16 @@ RoutingTarget GetRoutingTarget(const wire::WriteRequest& request) {
   RoutingTarget target{KeyRange::ForKey(first.key())};
   if (first.kind() == wire::Mutation::ERASE_RANGE) target.slots = ~SlotMask(first.excluded_slots());
   return target;
+}
+
+// Returns the first bucket of a client's `request` if the local replica of `owner`, which may be
+// null, has a newer epoch of it than the client.
+const BucketDescriptor* FindMovedBucket(BucketGroup* owner, const wire::WriteRequest& request) {
+  const Epoch client_epoch{request.header().epoch()};
+  if (owner == nullptr || client_epoch == Epoch{} || request.header().forwards() > 0)
+    return nullptr;
+  const BucketDescriptor* bucket = owner->FindBucket(request.mutations(0).key());
+  return bucket != nullptr && bucket->epoch > client_epoch ? bucket : nullptr;
 }
 
 }  // namespace
@@ -102,6 +118,7 @@ bool WriteRedirector::TryRefuseMovedWrite(const wire::WriteRequest& request, Rep
   reply.set_keeps_relay(request.relay_group() != 0);
   reply.mutable_header()->set_forwards(1);
   locator_.adjustments().Append(hints, *reply.mutable_header()->mutable_adjustment());
+  MergeAdjustment(recent_redirects_.RecordRedirect(*owner, context_.runtime.Now()), reply);
   context_.transport.Reply(token, reply, {});
   return true;
 }
@@ -147,6 +164,8 @@ void WriteRedirector::ForwardWrite(wire::WriteRequest request, WriteCaller calle
   auto forwarded = std::make_shared<ForwardedWrite>(std::move(request), std::move(target),
                                                     caller.token, caller.start_time);
   forwarded->on_reply = std::move(on_reply);
+  if (const BucketDescriptor* moved = FindMovedBucket(group, forwarded->request()))
+    forwarded->other_moves = recent_redirects_.RecordRedirect(*moved, context_.runtime.Now());
   if (group != nullptr) return forwarder_.ForwardToLeader(forwarded, *group);
   forwarder_.ForwardToOwner(forwarded);
 }

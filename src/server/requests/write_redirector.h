@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "server/requests/recent_redirects.h"
 #include "server/requests/shared_lookups.h"
 
 namespace rpstore {
@@ -44,6 +45,7 @@ class WriteRedirector {
   Locator& locator_;
   Forwarder& forwarder_;
   SharedLookups& lookups_;
+  RecentRedirects recent_redirects_{locator_.adjustments()};
   // Forwarded image misses that await their reply, by the low bound of the index page. No zeros.
   std::map<std::string, std::size_t> pending_miss_counts_;
 };
