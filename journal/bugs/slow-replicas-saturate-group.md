@@ -39,6 +39,10 @@
 But three nodes under one burst, which had only old samples of each other, then held two elections in `ClientBurstTest`, so the ping stays.
 
 **Open.** A leader whose queue has grown for a few seconds has no follower that counts as caught up, and then keeps its group. In seed 2, a node that led nothing also stayed saturated while it applied almost no write; that was not traced.
-Nothing changed for slow followers.
 
-**Tests.** `SaturatedLeaderTest`, `DecisionTest.MachineThatAnOrdinaryLoadSaturatesGivesAwayAGroupThatCompletesNothing` and `DelayTrackerTest.CongestionTimeIncludesTheDelayOfItsSamplesButNoStall`.
+**Two slow followers stay open.** With 85% steal on both for 25 s, seeds 1 to 3 fail 65,307, 73,886 and 79,478 inserts. [A trial](../slow-quorum.patch) moved all writes off a group whose followers are saturated while its leader is not.
+It began the tail's handoff 2 to 4 s into the fault, and failed 68,371, 74,573 and 79,615: each commit of the handoff waits in the followers' queues, which grow to 3 s. So the obstacle is the handoff, and not the decision. It needs fewer commits, or priority over the followers' other work.
+
+**Tests.** `SaturatedLeaderTest`, `DecisionTest.MachineThatAnOrdinaryLoadSaturatesGivesAwayAGroupThatCompletesNothing` and `DelayTrackerTest.CongestionTimeIncludesTheDelayOfItsSamplesButNoStall`. `HotRouteTest.TailLeavesAGroupWithTwoSlowedFollowers` is the expected failure.
+
+**A zone's crash** needed no change. On 60 modeled servers (seeds 1 and 2), no survivor led more than four groups half a second after the others had noticed it, at a mean of three.

@@ -182,6 +182,20 @@ TEST_P(HotRouteTest, SlowedLeaderHandsItsGroupToAFollower) {
   EXPECT_NE(FindReplicas().at(0), leader);
 }
 
+TEST_P(HotRouteTest, TailLeavesAGroupWithTwoSlowedFollowers) {
+  ASSERT_NO_FATAL_FAILURE(StartSteadyLoad(GetParam().client_count / 4));
+  const std::vector<std::size_t> replicas = FindReplicas();
+  for (const std::size_t index : {replicas.at(1), replicas.at(2)}) ScaleCpuCosts(index, 40);
+  RunSeconds(7);
+  EXPECT_KNOWN_BUG("slow-replicas-saturate-group", RunSeconds(1).failed_count == 0);
+}
+
+TEST_P(HotRouteTest, AllClientsStartAtOnceOnASlowLeader) {
+  ScaleCpuCosts(FindReplicas().at(0), 10);
+  StartClients(GetParam().client_count / 2, milliseconds(200));
+  EXPECT_INTERMITTENT_KNOWN_BUG("hot-route-spreads-late", RunSeconds(7).failed_count == 0);
+}
+
 TEST_P(HotRouteTest, SaturatedReplicasGetFewLookUpsAndRecoverWithTheirMachines) {
   constexpr int kSlowSeconds = 3;
   constexpr int kMaxLookUpsPerSecond = 100;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "placement/target_selection.h"
+#include "support/known_bug.h"
 #include "unit/placement/test_cluster.h"
 
 namespace rpstore::placement {
@@ -299,6 +300,13 @@ TEST_F(BalanceTest, SlowMachineWithAnAverageRateGivesRangesAwayOnlyAfterLongCong
   EXPECT_THAT(DecideGoals(), IsEmpty());
   SetCongestion(1, 61);
   EXPECT_THAT(DecideGoals(), ElementsAre(Field(&ShedGoal::reason, MoveReason::kLoadTransfer)));
+}
+
+TEST_F(BalanceTest, SlowMachineThatStaysSaturatedGivesRangesAway) {
+  for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = 50;
+  cluster_.GetNode(2).load.busy_percent = 100;
+  SetCongestion(2, 30);
+  EXPECT_KNOWN_BUG("load-moves-later-than-0.6.0", !DecideGoals().empty());
 }
 
 TEST_F(BalanceTest, LoadTransferOfASaturatedNodeIsProportionalToItsExcessUtilization) {
