@@ -20,4 +20,7 @@ They stay within the group's one limit, so no more is in progress than before. A
 **Cost.** The loaders stored 8% less in that pair. An overload of single inserts is unchanged: `bench/overload.py --threads 3 --writers 6 --seconds 8 --factor 4 --initial-rate 100000`
 stored 223,000 and 158,000 a second before, and 214,000 and 226,000 after, alternately.
 
+**What remains.** A handoff holds the writes of its range whatever their class. In the simulator, with saturated nodes that pause during one, inserts took up to 2.4 s, and none failed.
+The first `BusyWriterTest` had such handoffs, and missed its bound of 1 s on four of eight schedules. Without handoffs it passes on twelve of twelve, and takes over 3.6 s on each without the priority.
+
 **Tests.** `BusyWriterTest`, and `CreditPoolTest.SmallCallsPrecedeOlderBulkWritesWhichKeepAQuarter`.

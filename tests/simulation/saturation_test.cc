@@ -94,9 +94,10 @@ TEST_P(SaturationTest, GroupKeepsItsLeaderForAMinuteAndStillSplitsAndHandsOff) {
   for (const Loader& loader : loaders) ASSERT_GT(loader.stored_count(), 0);
 }
 
+// No range moves, since a handoff holds writes of every class.
 TEST(BusyWriterTest, SingleInsertsSucceedBesideLoadersAfterAPause) {
   SimCluster cluster({.node_count = 3,
-                      .settings = {{"bucket-capacity", "256MiB"}},
+                      .settings = {{"bucket-capacity", "256MiB"}, {"placement", "scatter"}},
                       .configure_node = UseDefaultLimits});
   ASSERT_TRUE(cluster.Initialize().ok());
   SimulatedWorld& world = cluster.world();
@@ -116,6 +117,7 @@ TEST(BusyWriterTest, SingleInsertsSucceedBesideLoadersAfterAPause) {
   load.Stop();
   EXPECT_EQ(load.failed_count(), 0) << load.last_error().ToString();
   EXPECT_LT(load.max_latency(), 1s);
+  EXPECT_EQ(world.GetProbeCount("handoff.write_held"), 0);
   for (const Loader& loader : loaders) ASSERT_GT(loader.stored_count(), 0);
 }
 

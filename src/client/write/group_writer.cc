@@ -168,11 +168,13 @@ PendingRequests::Parts GroupWriter::TakeParts(std::size_t max_bytes, OwnerHint& 
   PendingRequests::Parts parts;
   parts.push_back(queue_.TakeFront(max_bytes));
   if (group_ == GroupId{} || !shared_.builder.CanCombine(parts.front())) return parts;
+  std::size_t mutation_count = parts.front().indexes.size();
   while (!queue_.empty() && shared_.builder.CanCombine(queue_.front())) {
     const WritePart& next = queue_.front();
     const std::size_t taken_bytes = queued_bytes - queue_.wire_bytes();
     const OwnerHint next_owner = next.FindFirstOwner(context_.view);
-    if (next_owner.group != group_ || !next.batch->done ||
+    mutation_count += next.indexes.size();
+    if (next_owner.group != group_ || !next.batch->done || mutation_count > kMaxRequestMutations ||
         IsExpiryEarlier(*next.batch, *parts.front().batch, context_.runtime) ||
         taken_bytes + next.batch->GetWireBytes(next.indexes.front()) > max_bytes) {
       break;
@@ -300,11 +302,14 @@ bool GroupWriter::RefuseParts(TimePoint limit, TimePoint now) {
 
 // A write may wait for most of its timeout. Once one has been refused after that wait, the queue is
 // known to be a standing one, and is kept short, so that it is gone soon after the overload.
-// Batches are exempt: their callers limit the queue by waiting, and would only send them again.
+// Batches are exempt: their callers limit the queue by waiting, and would only send them again. A
+// queue that fits the next request gets that attempt, since the overload may have ended meanwhile.
 TimePoint GroupWriter::ShedLoad(TimePoint now) {
   if (now >= shedding_until_ || !IsOverloaded(now)) return TimePoint::max();
   const Duration max_delay = GetMaxQueueDelay(context_.timeout);
   while (!queue_.empty() && queue_.front().batch->mutations.size() == 1) {
+    if (queue_.wire_bytes() <= kMaxUncreditedPayloadBytes && queue_.front().history.last_error.ok())
+      break;
     const TimePoint deadline = queue_.front().batch->deadline;
     const TimePoint refusal_time = deadline - context_.timeout + max_delay;
     if (now < refusal_time) return refusal_time;

@@ -34,7 +34,9 @@ std::vector<WritePart> WritePart::SplitByOwner(const ClusterView& view) const {
   for (const std::uint32_t index : indexes) {
     const GroupId group = view.FindOwner(batch->mutations[index].key).group;
     OpenPart& open = open_parts[group];
-    if (open.size_bytes == 0 || (group != GroupId{} && open.size_bytes >= kMaxPayloadBytes)) {
+    if (open.size_bytes == 0 ||
+        (group != GroupId{} && (open.size_bytes >= kMaxPayloadBytes ||
+                                parts[open.position].indexes.size() == kMaxRequestMutations))) {
       open = {parts.size()};
       parts.push_back({batch, {}, history});
     }

@@ -9,6 +9,8 @@ namespace rpstore::client {
 
 // No request has a larger payload, unless one mutation does.
 inline constexpr std::size_t kMaxPayloadBytes = std::size_t{512} << 10;
+// Nor more mutations, which take its leader about a millisecond to admit.
+inline constexpr std::size_t kMaxRequestMutations = 4096;
 
 // Unfinished mutations of one batch, with distinct keys and one history. Parts are split but never
 // joined, which keeps `history` exact. Whoever holds a part enforces the batch's deadline for it.
@@ -19,7 +21,7 @@ struct WritePart {
 
   // Removes and returns the first mutations that fit `max_bytes`, but at least one.
   WritePart TakePrefix(std::size_t max_bytes);
-  // Returns parts of about kMaxPayloadBytes or less with one owner each, and one part of any size
+  // Returns parts of about one request or less with one owner each, and one part of any size
   // with the keys that the view lacks.
   std::vector<WritePart> SplitByOwner(const ClusterView& view) const;
 

@@ -12,6 +12,9 @@ constexpr std::size_t kSmallCallReserveBytes = kMaxPendingBytes / 4;
 // The approximate memory of a pending call, and of each mutation besides its key and value.
 constexpr std::size_t kBatchOverheadBytes = 512;
 constexpr std::size_t kMutationOverheadBytes = 128;
+// The event loop sorts at most this many mutations, and routes at most this many at a time.
+constexpr std::size_t kMaxInlineSortedMutations = 8192;
+constexpr std::size_t kMaxRoutedMutations = 32768;
 // A request resolves only the owners near its first key, so keys that the image lacks are divided
 // among this many.
 constexpr std::size_t kMissFanOut = 8;
@@ -73,7 +76,7 @@ void Writer::Write(std::vector<Mutation> mutations, TimePoint deadline, BootTime
   }
   const auto batch = AddBatch({std::move(mutations), std::move(done), deadline, caller_deadline});
   context_.binding.AwaitBinding(deadline, [this, batch](const Status& status) {
-    if (status.ok()) return ContinueBatch(batch, batch->Prepare());
+    if (status.ok()) return StartBatch(batch);
     batch->statuses.assign(batch->mutations.size(), status);
     ContinueBatch(batch, {});
   });
@@ -153,6 +156,16 @@ std::shared_ptr<WriteBatch> Writer::AddBatch(WriteBatch contents) {
   batch->is_small = IsSmallCall(batch->mutations);
   AddPendingBytes(*batch);
   return batch;
+}
+
+void Writer::StartBatch(const std::shared_ptr<WriteBatch>& batch) {
+  if (batch->mutations.size() <= kMaxInlineSortedMutations)
+    return ContinueBatch(batch, batch->Prepare());
+  context_.runtime.HitProbe("client.batch_sorted_on_worker");
+  RunOnWorker(
+      context_.runtime, WorkClass::kForeground, [batch] { return batch->Prepare(); },
+      context_.guard.Wrap(
+          [this, batch](MutationIndexes indexes) { ContinueBatch(batch, std::move(indexes)); }));
 }
 
 void Writer::ContinueBatch(const std::shared_ptr<WriteBatch>& batch, MutationIndexes released,
@@ -238,6 +251,13 @@ Duration Writer::ComputePartBackoff(WritePart& part) {
 
 void Writer::RoutePart(WritePart part) {
   if (part.indexes.size() == 1) return RouteUniformPart(std::move(part));
+  if (part.indexes.size() > kMaxRoutedMutations) {
+    WritePart rest{
+        part.batch, {part.indexes.begin() + kMaxRoutedMutations, part.indexes.end()}, part.history};
+    part.indexes.resize(kMaxRoutedMutations);
+    context_.runtime.Post(context_.guard.Wrap(
+        [this, rest = std::move(rest)]() mutable { RoutePart(std::move(rest)); }));
+  }
   for (WritePart& uniform : part.SplitByOwner(context_.view)) RouteUniformPart(std::move(uniform));
 }
 

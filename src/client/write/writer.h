@@ -45,6 +45,7 @@ class Writer final : private WriteDispatcher {
   void SubtractPendingBytes(const WriteBatch& batch);
   // Counts the batch in `pending_bytes_`.
   std::shared_ptr<WriteBatch> AddBatch(WriteBatch contents);
+  void StartBatch(const std::shared_ptr<WriteBatch>& batch);
   // Routes the `released` mutations. If `batch` is finished, completes it at its
   // `earliest_return_time`.
   void ContinueBatch(const std::shared_ptr<WriteBatch>& batch, MutationIndexes released,

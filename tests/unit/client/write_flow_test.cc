@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <numeric>
 
+#include "client/write/write_part.h"
 #include "rpstore/limits.h"
 #include "unit/client/mock_cluster.h"
 
@@ -103,6 +105,15 @@ TEST_F(WriteFlowTest, LargeWriteIsCutToItsCredits) {
   ExpectOutcome(StartWrite(1000, 200), StatusCode::kOk);
   EXPECT_THAT(request_sizes, Each(Le(kCreditBytes + kMaxUncreditedWriteBytes)));
   EXPECT_GE(credit_count * kCreditBytes, 1000 * 200);
+}
+
+TEST_F(WriteFlowTest, LargeBatchIsSortedOnAWorkerAndSentInBoundedRequests) {
+  ExpectOutcome(StartWrite(40'000, 0), StatusCode::kOk);
+  EXPECT_EQ(cluster.world.GetProbeCount("client.batch_sorted_on_worker"), 1);
+  for (int count = 0; count < 40; ++count) StartWrite(500, 0);
+  for (const Call& call : calls) ExpectOutcome(call, StatusCode::kOk);
+  EXPECT_THAT(mutation_counts, Each(Le(client::kMaxRequestMutations)));
+  EXPECT_EQ(std::reduce(mutation_counts.begin(), mutation_counts.end()), 60'000);
 }
 
 TEST_F(WriteFlowTest, LargeWriteWithoutACreditIsRefusedUnsent) {
@@ -222,6 +233,23 @@ TEST_F(WriteFlowTest, BacklogIsGoneSoonAfterALastingOverload) {
   }
   const auto is_pending = [](const Call& call) { return call.statuses.empty(); };
   EXPECT_LE(std::ranges::count_if(calls, is_pending), 101);
+}
+
+TEST_F(WriteFlowTest, WriteThatBeginsAfterAnOverloadOutlastsItsLastPause) {
+  script = {.refusal = StatusCode::kOverloaded, .retry_after = 1900ms};
+  std::size_t request_count = 0;
+  while (calls.size() < 80 || mutation_counts.size() == request_count) {
+    request_count = mutation_counts.size();
+    StartWrite(1);
+    cluster.world.RunFor(100ms);
+  }
+  script = {};
+  const Call& call = StartWrite(1);
+  while (call.statuses.empty()) {
+    StartWrite(1);
+    cluster.world.RunFor(100ms);
+  }
+  ExpectOutcome(call, StatusCode::kOk);
 }
 
 TEST_F(WriteFlowTest, WritesBeyondTheMemoryBudgetAreRefusedAtOnce) {
