@@ -31,6 +31,9 @@ Eight cores, 8 MiB buckets, one run per figure. The changes were measured togeth
 
 The restore lasts only a few reaction times: one second of it is half of a node's final share. Without the second and third change, it ended at 2.33, and the import at 1.43.
 
+With the final rules, on a busy machine, the first load ended at 1.09 and made no handoff from 30 to 60 s later. A preload of 1.3 GB per node ended at 1.08 and made none afterwards.
+Its fullest *disk* had 1.17 times the mean at the end, and 1.09 once idle. Disk use after a growth, which [lags the data](placement.md#open), was not measured again.
+
 ## Many nodes
 
 `BulkLoadTest` runs the real decisions on a model that stores no records. It has machines that differ twofold, late gossip and closed-loop streams. It lacks the forecast of moves, the division and leadership transfers, and copying costs it no CPU time.
