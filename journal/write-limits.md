@@ -20,5 +20,6 @@ The second run had 2,000 single inserts a second from other clients, of which no
 
 - **The client's own I/O thread was the worst loop.** It sorted a whole batch at once, which stopped every client of that thread. A worker now sorts a large batch, and the loop routes it in pieces.
 - **A request has at most 4,096 mutations.** Its limit of 512 KiB allowed 18,000 tiny ones. Records of the usual size reach the limit of bytes first.
+- **A range erasure joins at most 256 buckets.** In a file of 6,900 small buckets, one of its requests had taken 8 ms. That case was not timed again.
 
 A value of 1 MiB still takes 2 ms, and cannot be divided. The metric covers only message handlers, so it misses entries that are applied after a sync.

@@ -40,4 +40,12 @@ Writes that wait for the window share requests, so more are stored than the link
 **Fix.** While handshake steps queue up, a client pings no further seed, and keeps its relay instead of connecting to a leader.
 Two runs opened 2,382 and 2,331 connections, and failed 6,278 and 16,878 inserts, so the gain in failures is within the noise.
 
+**Failovers** with the same command failed no insert, and the longest took 680 ms with `zone-kill`, 779 with `zone-pause` and 1,254 with `zone-cut-off` (one run each).
+
+## What remains
+
+- Those 2,400 handshakes alone need over a second of a core, so such a start still fails 6,000 to 17,000 inserts in seven runs, most of them unsent. A connected writer on 0.13 cores failed none before the change.
+- On 0.04 cores, a writer keeps its connections and refuses most calls, but some return up to 2 s late: [k20](k20-saturated-client-returns-late.md).
+- Clients on separate I/O threads have separate windows. Hundreds of such threads behind one link were not measured.
+
 **Tests.** `RequestSlotsTest`, `CongestedLinkTest`, `SocketActivityTest` and `TlsClientKeepsItsRelaysWhileItsHandshakesWaitForTheCpu`.

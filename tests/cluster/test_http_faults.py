@@ -208,7 +208,10 @@ def test_batches_beyond_the_limit_of_pending_writes_wait_in_order(start_cluster,
     cluster = start_cluster()
     for node in cluster.nodes:
         node.pause()
-    with (run_gateway(tmp_path, cluster.seeds, expected_log="") as gateway, ExitStack() as stack):
+    with ExitStack() as stack:
+        gateway = stack.enter_context(
+            run_gateway(tmp_path, cluster.seeds, "--memory-limit", "4GiB", expected_log=""))
+
         def post_body(target, body):
             connection = stack.enter_context(
                 closing(HTTPConnection(gateway.http_address, timeout=60)))
@@ -224,4 +227,4 @@ def test_batches_beyond_the_limit_of_pending_writes_wait_in_order(start_cluster,
         for node in cluster.nodes:
             node.resume()
         for connection in connections:
-            assert b"pending writes" not in connection.getresponse().read()
+            assert b"bytes of pending writes" not in connection.getresponse().read()

@@ -10,6 +10,9 @@
 namespace rpstore::client {
 namespace {
 
+// Each bucket takes its leader some microseconds, in one handler.
+constexpr int kMaxJoinedBuckets = 256;
+
 class EraseRangeOperation final : public Operation {
  public:
   EraseRangeOperation(Context& context, Writer& writer, KeyRegion region, TimePoint deadline,
@@ -51,9 +54,10 @@ class EraseRangeOperation final : public Operation {
   // Extends `region` towards `limit` as far as the image names the same owner.
   void JoinAdjacentBuckets(KeyRegion& region, const std::string& limit) {
     std::string& high = region.range.high;
-    while (const BucketDescriptor* next =
-               context_.view.image().FindFirst(high, limit, /*reverse=*/false, region.slots)) {
-      if (next->group != erasure_.owner.group || next->range.low > high ||
+    for (int bucket_count = 1; bucket_count < kMaxJoinedBuckets; ++bucket_count) {
+      const BucketDescriptor* next =
+          context_.view.image().FindFirst(high, limit, /*reverse=*/false, region.slots);
+      if (next == nullptr || next->group != erasure_.owner.group || next->range.low > high ||
           !next->slots.Covers(region.slots)) {
         return;
       }

@@ -368,6 +368,22 @@ TEST(ClientEraseRangeTest, ErasesAcrossOwnersWithAStaleImage) {
   EXPECT_THAT(cluster.records, testing::IsEmpty());
 }
 
+TEST(ClientEraseRangeTest, OneRequestErasesABoundedNumberOfBuckets) {
+  MockCluster cluster;
+  cluster.AddRecords(600);
+  for (int index = 1; index < 600; ++index) cluster.AssignRange({MakeKey(index), GetEndKey()}, 1);
+  for (int index = 0; index < 600; ++index) ASSERT_TRUE(cluster.Put(MakeKey(index), "").ok());
+  ASSERT_TRUE(cluster.Scan());
+  int request_count = 0;
+  cluster.write_hook = [&](auto&&...) {
+    ++request_count;
+    return Script{};
+  };
+  ASSERT_TRUE(EraseRange(cluster, KeyRange::All()).ok());
+  EXPECT_THAT(cluster.records, testing::IsEmpty());
+  EXPECT_EQ(request_count, 3);
+}
+
 TEST(ClientEraseRangeTest, PartialErasureIsOutcomeUnknownAndNamesTheRest) {
   MockCluster cluster;
   cluster.AddRecords(20);
