@@ -1,4 +1,4 @@
-# congested-client-collapses: Writers behind a slow link lost their connections, and writers short of CPU time started slowly
+# congested-client-collapses: Writers behind a slow link lost their connections, and writers short of CPU time started slowly (narrowed)
 
 **Found by** the benchmarks of 0.7.0. [congested-clients](../congested-clients.md) has the first design, and a patch that a fleet run rejected.
 
@@ -46,6 +46,7 @@ Two runs opened 2,382 and 2,331 connections, and failed 6,278 and 16,878 inserts
 
 - Those 2,400 handshakes alone need over a second of a core, so such a start still fails 6,000 to 17,000 inserts in seven runs, most of them unsent. A connected writer on 0.13 cores failed none before the change.
 - On 0.04 cores, a writer keeps its connections and refuses most calls, but some return up to 2 s late: [k20](k20-saturated-client-returns-late.md).
-- Clients on separate I/O threads have separate windows. Hundreds of such threads behind one link were not measured.
+- **Many threads behind one link still collapse,** since each has its own window and too few replies. With the 200 writers on 100 threads, 9,862 inserts failed and 1,977 connections closed, against 9,401 and 2,221 before.
+  The earlier patch's gap between requests, with the new loss signal, is the next thing to try. `ThreadWhoseRequestsAreAllLostPausesBetweenThem` is the expected failure, for the window's lower bound only.
 
 **Tests.** `RequestSlotsTest`, `CongestedLinkTest`, `SocketActivityTest` and `TlsClientKeepsItsRelaysWhileItsHandshakesWaitForTheCpu`.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulated_runtime/world.h"
+#include "support/known_bug.h"
 
 namespace rpstore::client {
 namespace {
@@ -99,6 +100,17 @@ TEST_F(RequestSlotsTest, DeliveriesEndACongestionOnlyOnceNoRequestWaits) {
   }
   RecordReplies(1, [](std::uint64_t) { return false; });
   EXPECT_FALSE(congestion.IsCongested(runtime.Now()));
+}
+
+// A hundred threads with one request in flight each can still overflow the queue of their link.
+TEST_F(RequestSlotsTest, ThreadWhoseRequestsAreAllLostPausesBetweenThem) {
+  StartCongestion();
+  RecordReplies(1000, [](std::uint64_t) { return true; });
+  AwaitSlots(10);
+  ASSERT_EQ(held_slots.size(), 1);
+  held_slots.clear();
+  world.RunFor(1ms);
+  EXPECT_KNOWN_BUG("congested-client-collapses", held_slots.empty());
 }
 
 TEST_F(RequestSlotsTest, ClientsOfOneThreadShareTheWindowInTurn) {
