@@ -16,7 +16,7 @@ The repetitions of all nodes together stay below 0.67 a second, whatever the num
 are those before a node joins, fails or returns. A holder that may not broadcast still fetches the page from another holder, twice a second.
 
 On 100 processes under 3,840 inserts a second, with 18 of 200 groups unavailable after the reboot, successive 10 s windows from the start of the load had 22, 4.8, 1.1, 0.1 and 0.1 broadcasts a second (one run).
-**So the target of under one a second holds only after about 30 s.** The first broadcasts of each holder and page take that long to pass.
+**So the target of under one a second holds only after about 30 s.** The first broadcasts of each holder and page take that long to pass. [A budget for the whole cluster](bugs/broadcasts-after-outage.md) now limits those.
 
 That run shared four cores with its load generator, and its insert p50 was 2 s, against 13 ms before the reboot. Later runs point to the generator, whose writers share one thread at a lower priority than the servers.
 On a busy host, 100 processes had a p50 of 1.9 s and `I/O thread busy` errors *without* any fault, while scans took 6 ms. Retries for unavailable ranges bring that thread closer to its limit.
@@ -34,7 +34,7 @@ In the simulator, whose CPUs are not a limit, a client's writes to available ran
 
 A first version answered a refused broadcast without the reply's `broadcast` flag. Shared look-ups take that flag as final, so they ran all their rounds and failed the waiters for other keys. An existing test found it.
 
-**Cost.** If a publication of an *available* group is lost at all holders, and the first broadcast of each misses it too, the range waits for the next periodic publication, at most 60 s.
+**Cost.** If a publication of an *available* group is lost at all holders, and the first broadcast of each misses it too, the range waits for the next periodic publication, at most 60 s. [Owners now repeat a lost one.](bugs/lost-publication-hides-range.md)
 
 **A range that waits for leases.** Its index entry names the group that withholds it, and that group's node asked the index, until the limit of forwards. The caller saw
 `misdirected: no owner after 4 forwards` as its last error. Refusing at once would be wrong, since another group may own the range by now. The node refuses as `unavailable`, with the cause, when a request

@@ -96,9 +96,12 @@ bool Locator::AdmitBroadcast(const RoutingTarget& target, const KeyRange& page) 
     if (hop.owner == GroupId{}) return std::nullopt;
     return *keys.FindNewestOwner(hop.descriptors);
   };
+  // A substitute has no other source of the page.
+  const bool is_futile = broadcast_.IsClusterBudgetSpent() && context_.pages.IsHeldLocally(page);
   if (broadcast_.HasRecentQuery(page) ||
-      refill_limiter_.TryStartBroadcast(
-          page, target, find_entry, context_.membership.nodes().size(), context_.runtime.Now())) {
+      (!is_futile &&
+       refill_limiter_.TryStartBroadcast(
+           page, target, find_entry, context_.membership.nodes().size(), context_.runtime.Now()))) {
     return true;
   }
   context_.runtime.HitProbe("index.broadcast_refused");

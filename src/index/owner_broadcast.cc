@@ -12,6 +12,10 @@ constexpr std::size_t kMaxQueries = 1024;
 constexpr Duration kMinQueryTimeout = std::chrono::milliseconds(250);
 // Three levels of the tree and the answer, each on a new connection, take six.
 constexpr int kRoundTripsPerQuery = 8;
+// Owners publish to a page's new holders within this time after a node has joined or failed.
+constexpr Duration kPublicationTime = std::chrono::seconds(3);
+constexpr Duration kBudgetPerQuery = std::chrono::milliseconds(1500);
+constexpr int kMaxQueryBurst = 4;
 
 }  // namespace
 
@@ -23,6 +27,19 @@ OwnerBroadcast::OwnerBroadcast(IndexContext& context, Metrics& metrics)
     wire::OwnerQuery query;
     if (incoming.ParseBody(query)) HandleQuery(std::move(query));
   });
+  context_.membership.AddListener([this](MembershipChange change) {
+    if (change != MembershipChange::kNodes) return;
+    const bool is_any_node_down = absl::c_any_of(
+        context_.membership.nodes(), [](const auto& entry) { return !entry.second.up; });
+    limit_start_time_ =
+        is_any_node_down ? context_.runtime.Now() + kPublicationTime : TimePoint::max();
+  });
+}
+
+bool OwnerBroadcast::IsClusterBudgetSpent() const {
+  const TimePoint now = context_.runtime.Now();
+  return now >= limit_start_time_ &&
+         budget_refill_time_ > now + (kMaxQueryBurst - 1) * kBudgetPerQuery;
 }
 
 void OwnerBroadcast::FindOwners(const KeyRange& range, const KeyRegion& needed, bool reverse,
@@ -74,6 +91,9 @@ std::uint64_t OwnerBroadcast::StartQuery(const KeyRange& range, bool reverse) {
 void OwnerBroadcast::HandleQuery(wire::OwnerQuery query) {
   const KeyRange range = FromWire(query.range());
   if (range.empty()) return;
+  const TimePoint now = context_.runtime.Now();
+  budget_refill_time_ = std::min(std::max(budget_refill_time_, now) + kBudgetPerQuery,
+                                 now + kMaxQueryBurst * kBudgetPerQuery);
   const auto subtree = query.subtree();
   const int child_count = std::min(kFanOut, subtree.size());
   for (int child = 0; child < child_count; ++child) {

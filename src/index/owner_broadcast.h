@@ -25,6 +25,10 @@ class OwnerBroadcast {
                   Callback<std::vector<BucketDescriptor>> done);
   // Returns whether FindOwners with `share` would join a query of `range`.
   bool HasRecentQuery(const KeyRange& range) const { return FindRecentQuery(range).has_value(); }
+  // Returns whether all nodes together have spent their broadcasts, while a node has been down and
+  // none has changed for seconds. Every group with a leader has then published its buckets, so a
+  // broadcast of a page's holder could only ask for a group without a quorum.
+  bool IsClusterBudgetSpent() const;
   void OnAnswer(std::uint64_t query_id, std::span<const BucketDescriptor> descriptors);
 
  private:
@@ -49,6 +53,9 @@ class OwnerBroadcast {
   IndexContext& context_;
   prometheus::Counter& broadcasts_;
   std::map<std::uint64_t, Query> queries_;
+  TimePoint budget_refill_time_;  // Every node's query postpones it.
+  TimePoint limit_start_time_ =
+      TimePoint::max();  // Of that budget. The maximum if all nodes are up.
 };
 
 }  // namespace rpstore

@@ -61,7 +61,10 @@ class UnavailableRangeTest : public testing::Test {
 };
 
 TEST_F(UnavailableRangeTest, ReadsCauseUnderOneBroadcastASecondAndSucceedOnceTheNodesReturn) {
+  const std::uint64_t reboot_count = world_.GetProbeCount("index.broadcast");
   ReadRandomKeys(15s);
+  // One a second, after a burst of four and the simultaneous first ones.
+  EXPECT_LT(world_.GetProbeCount("index.broadcast") - reboot_count, 25);
   available_ = unavailable_ = {};
   const std::uint64_t initial_count = world_.GetProbeCount("index.broadcast");
   ReadRandomKeys(40s);
