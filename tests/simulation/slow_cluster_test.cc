@@ -6,6 +6,7 @@
 #include "protocol/frame.h"
 #include "routing/wire_conversion.h"
 #include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -232,6 +233,40 @@ TEST_P(SlowClusterTest, RequestsCauseNoAdditionalMessages) {
   }
   EXPECT_EQ(world_.GetProbeCount("index.broadcast"), broadcast_count);
   EXPECT_TRUE(cluster_.CheckHistory().ok());
+}
+
+using SlowWriteTest = SlowClusterTest;
+
+TEST_F(SlowWriteTest, MissThroughASeedCausesNoPoll) {
+  // Unlike a slow network, a queue does not delay the opening of a connection.
+  world_.network().SetFrameFilter([](const auto&, const auto&, const Slice& frame) {
+    const MessageType type = DecodeFrame(frame)->header.type;
+    return FrameFault{.extra_delay = type == MessageType::kGroupBatch ? 0ms : 150ms};
+  });
+  const std::uint64_t poll_count = world_.GetProbeCount("client.leader_polled");
+  for (int index = 0; index < kRecordCount; index += 100) {
+    EXPECT_TRUE(cluster_.AddClient().Put(MakeKey(index), "v").ok());
+  }
+  EXPECT_EQ(world_.GetProbeCount("client.leader_polled"), poll_count);
+}
+
+using SlowScanTest = SlowClusterTest;
+
+TEST_F(SlowScanTest, WideScanOfANewClientFetchesTheIndex) {
+  constexpr Duration kRoundTrip = 200ms;
+  SetRoundTrip(kRoundTrip);
+  SimClient& client = cluster_.AddClient({.timeout = 1min});
+  const auto count_round_trips = [&] {
+    const TimePoint start_time = world_.Now();
+    EXPECT_TRUE(client.Scan());
+    return (world_.Now() - start_time) / kRoundTrip;
+  };
+  const std::uint64_t fetch_count = world_.GetProbeCount("client.routes_fetched");
+  const std::int64_t new_client_count = count_round_trips();
+  EXPECT_GT(world_.GetProbeCount("client.routes_fetched"), fetch_count);
+  const std::int64_t warm_client_count = count_round_trips();
+  // Connecting takes two round trips, the route table one, and the index two.
+  EXPECT_KNOWN_BUG("wide-scan-of-new-client-times-out", new_client_count <= warm_client_count + 8);
 }
 
 class SlowForwardTest : public SlowClusterTest {

@@ -121,9 +121,11 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now,
   attempt.target = target != nullptr ? *target : ChooseMember(miss_failures);
   attempt.awaits_handshake = context_.transport->NeedsTlsHandshake(attempt.target);
   if (attempt.awaits_handshake) attempt.timeout += LeaderResolver::kHandshakeAllowance;
-  attempt.round_trip_count = attempt.is_relayed                    ? kRoundTripsPerRelayedWrite
-                             : attempt.target.id == attempt.leader ? kRoundTripsPerCommit
-                                                                   : kRoundTripsPerMiss;
+  // A seed has no id, like an unknown leader.
+  const bool is_for_leader = attempt.leader != NodeId{} && attempt.target.id == attempt.leader;
+  attempt.round_trip_count = attempt.is_relayed ? kRoundTripsPerRelayedWrite
+                             : is_for_leader    ? kRoundTripsPerCommit
+                                                : kRoundTripsPerMiss;
   if (GetSlowRoundTrip() > Duration{}) {
     if (!context_.transport->GetHandshakeTime(attempt.target)) ++attempt.round_trip_count;
     attempt.timeout = std::max(attempt.timeout, 2 * EstimateMaxLatency(attempt.round_trip_count));

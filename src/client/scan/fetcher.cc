@@ -15,6 +15,7 @@ constexpr std::size_t kMaxRequestsOfSmallScan = 32;
 // Each range of a list that the image lacks takes a request, and the first replies often teach the
 // owners of the others.
 constexpr std::size_t kMaxMissesOfLongList = 64;
+constexpr std::uint64_t kMinRequestsForIndexFetch = 3;
 constexpr std::size_t kMinReplyBytes = std::size_t{64} << 10;
 constexpr std::size_t kMaxReplyBytes = std::size_t{768} << 10;
 // Divides 50,000 typical records into six stripes, which two or three replicas share evenly.
@@ -37,6 +38,13 @@ std::uint64_t ScaleLimitToSlots(std::uint64_t record_limit, const std::vector<Ke
   const double bound = mean + 4 * std::sqrt(mean) + 4;
   return bound < static_cast<double>(record_limit) ? static_cast<std::uint64_t>(bound)
                                                    : record_limit;
+}
+
+// No node should work on a request after its scan has failed.
+void LimitTimeout(Duration remaining_time, wire::RequestHeader& header) {
+  const std::int64_t remaining_ms = remaining_time / std::chrono::milliseconds(1);
+  if (remaining_ms < header.timeout_ms())
+    header.set_timeout_ms(std::max<std::int64_t>(remaining_ms, 1));
 }
 
 }  // namespace
@@ -115,6 +123,8 @@ bool ScanFetcher::SendRound(std::uint64_t record_limit, TimePoint deadline) {
       wire::ScanRequest message = BuildMessage(
           plan, record_limit, ExpectsEmptyReply(plan.is_stripe) ? kMinReplyBytes : max_bytes,
           is_narrow && !plan.is_stripe);
+      if (!options_.is_stream)  // The deadline of a stream moves.
+        LimitTimeout(deadline - context_.runtime.Now(), *message.mutable_header());
       SendRequest(std::move(plan), std::move(message), recipients);
       continue;
     }
@@ -219,7 +229,10 @@ void ScanFetcher::SendRequest(PlannedRequest plan, wire::ScanRequest message,
   std::shared_ptr<TermCheck> term_check = PrepareTermCheck(plan, message, recipients);
   LimitForwardedReply(plan, message);
   // Not after the reply: in an overload, the clients whose reads fail would keep missing.
-  if (plan.is_miss && (plan.id == 1 || is_long_list_))
+  // A wide scan would otherwise discover its owners one index page at a time.
+  const bool is_wide = is_long_list_ || (plan.id > kMinRequestsForIndexFetch &&
+                                         plan.hedge_count == 0 && !options_.has_limit);
+  if (plan.is_miss && (plan.id == 1 || is_wide))
     context_.resolver.RecordReadMiss(plan.regions.front().range.low);
   ++stats_.counters().requests;
   has_used_budget_ = true;
