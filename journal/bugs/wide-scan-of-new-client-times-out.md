@@ -8,7 +8,7 @@
 With prompt nodes, 90 MB in 9,000 to 11,000 buckets take 0.1 to 0.5 s. With a round trip of 100 ms, two of three such scans timed out on a busy machine. A warm client needed 2.5 to 3.7 s.
 
 **Narrowed.** From its fourth request on, each miss of a scan without a limit counts, so the client fetches the index meanwhile. On 12 simulated nodes a new client now takes 18 round trips instead of 31, and a warm one takes 1.
-With an earlier form of the change, six real scans at 100 ms took 4.1 to 4.5 s. Three before any of these changes had taken 3.7 to 4.5 s, so real processes show no gain.
+Three real scans at 100 ms then took 3.7 to 4.6 s. Three before any of these changes had taken 3.7 to 4.5 s, so real processes show no gain.
 
 **What remains.** The first misses are sequential, and the scan does not wait for the index, so it keeps sending misses of three or more round trips each. Holding them back was not tried.
 
