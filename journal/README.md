@@ -200,11 +200,11 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 
 ### Open, wholly or in part
 
-- [aborted-handoff-stays-open](bugs/aborted-handoff-stays-open.md): An aborted handoff to a group that never started hid ownerless keys from two checks (partly fixed).
 - [b5-round-exceeds-read-budget](bugs/b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes` (partly fixed).
 - [b6-retries-end-before-timeout](bugs/b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
 - [backlogged-client-refuses-after-recovery](bugs/backlogged-client-refuses-after-recovery.md): A few clients refuse inserts for 3 s after their group has recovered (open).
 - [blocked-port-keeps-leader](bugs/blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them (partly fixed).
+- [bulk-loaders-get-refused](bugs/bulk-loaders-get-refused.md): Many loaders are refused, and reach 70% of the rate of four (open).
 - [changes-miss-after-recovery-or-revert](bugs/changes-miss-after-recovery-or-revert.md): A follower silently diverged after three kinds of loss (narrowed).
 - [concurrent-streams-fail-on-slow-link](bugs/concurrent-streams-fail-on-slow-link.md): Many streams of one client time out together on a slow link (open).
 - [congested-client-collapses](bugs/congested-client-collapses.md): Writers behind a slow link lost their connections, and writers short of CPU time started slowly.
@@ -216,6 +216,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [existing-buckets-exceed-memory](bugs/existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
 - [expired-write-lands-after-pause](bugs/expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
 - [former-member-deletes-intact-copy](bugs/former-member-deletes-intact-copy.md): A returning former member deleted the only intact copy of a block (partly fixed).
+- [hot-route-spreads-late](bugs/hot-route-spreads-late.md): a route that becomes hot suddenly, or on a slow machine, fails inserts for seconds (open).
 - [increment-trusts-damaged-parts](bugs/increment-trusts-damaged-parts.md): Increments reported complete points on top of a damaged part (narrowed).
 - [interrupted-command-acts-later](bugs/interrupted-command-acts-later.md): A killed command can take effect until its timeout, after a later one (narrowed).
 - [k1-dead-nodes-revive-group](bugs/k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
@@ -227,6 +228,8 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k6-clock-errors-expire-records](bugs/k6-clock-errors-expire-records.md): One wrong clock at `config set retention` lifted the rate limit of the cutoff (partly fixed).
 - [k7-restored-witness](bugs/k7-restored-witness.md): A node whose disk and witness are rolled back together counts as verified (partly fixed).
 - [k9-second-init-on-wiped-seeds](bugs/k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (partly fixed).
+- [load-moves-later-than-0.6.0](bugs/load-moves-later-than-0.6.0.md): a slow machine with an average load keeps its ranges for a minute (open).
+- [lost-publication-hides-range](bugs/lost-publication-hides-range.md): A range could not be found for up to 60 s after a lost publication.
 - [lost-range-blocks-healthy-writes](bugs/lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
 - [many-buckets-stall-event-loop](bugs/many-buckets-stall-event-loop.md): A checkpoint holds its event loop in proportion to the buckets (narrowed).
 - [missed-retirement-stops-recovered-group](bugs/missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
@@ -241,10 +244,12 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [replay-exceeds-memory-limit](bugs/replay-exceeds-memory-limit.md): The first start with a lower memory limit loads the whole log of the previous run (open).
 - [retention-unconfirmed-in-outage](bugs/retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
 - [reverted-disks-drop-backed-up-records](bugs/reverted-disks-drop-backed-up-records.md): After a reversion of all disks, an increment silently dropped records (narrowed).
+- [scan-burst-fails-requests](bugs/scan-burst-fails-requests.md): A client's burst of large scans failed its small ones before their timeout (narrowed).
 - [scan-misses-sustain-collapse](bugs/scan-misses-sustain-collapse.md): After a pause of 3 s, most scans fail for over a minute at a load that succeeded before it (open).
 - [shrink-fails-idle-clients](bugs/shrink-fails-idle-clients.md): After a large shrink, an idle client's first read can spend its timeout on powered-off machines (open).
 - [slow-link-streams-fail](bugs/slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).
 - [slow-nodes-multiply-lookups](bugs/slow-nodes-multiply-lookups.md): At a round trip of 200 ms, a new client's insert causes 32 forwards (open).
+- [slow-replicas-saturate-group](bugs/slow-replicas-saturate-group.md): slow machines keep a busy group (partly fixed).
 - [slow-voter-blocks-reboot](bugs/slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election (partly fixed).
 - [snapshot-waits-for-paused-source](bugs/snapshot-waits-for-paused-source.md): A group was unavailable for 8 s if its leader hung while it sent a snapshot (partly fixed).
 - [twice-confirmed-old-disk-discards-new-writes](bugs/twice-confirmed-old-disk-discards-new-writes.md): A machine from before a wrong `confirm-disks` could be elected, and displace the writes since (open).
@@ -257,6 +262,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [abandoned-reads-refuse-others](bugs/abandoned-reads-refuse-others.md): 4,096 abandoned scans refused every HTTP request.
 - [abandoned-scans-block-healthz](bugs/abandoned-scans-block-healthz.md): Requests of disconnected clients keep their connection slots.
 - [abandoned-writes-block-healthz](bugs/abandoned-writes-block-healthz.md): Writes whose callers had disconnected kept their HTTP connection slots.
+- [aborted-handoff-stays-open](bugs/aborted-handoff-stays-open.md): An aborted handoff to a group that never started hid ownerless keys from two checks.
 - [absolute-url-request-refused](bugs/absolute-url-request-refused.md): An HTTP request whose target is an absolute URL got status 400 (fixed).
 - [acknowledged-write-awaits-cut-link](bugs/acknowledged-write-awaits-cut-link.md): A write waited for half of any timeout on a link that failed after TCP had acknowledged it (fixed).
 - [adopted-learner-shares-process](bugs/adopted-learner-shares-process.md): A sole survivor promoted a learner in its own process, which then acknowledged writes alone.
@@ -285,6 +291,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [boot-clock-stops-service](bugs/boot-clock-stops-service.md): A TLS node that boots before its clock is set is never restarted.
 - [broadcast-client-keeps-only-seeds](bugs/broadcast-client-keeps-only-seeds.md): With `addressing broadcast`, a client fails once its seeds are down.
 - [broadcast-import-no-retry](bugs/broadcast-import-no-retry.md): With `addressing broadcast`, import did not retry an unreachable range.
+- [broadcasts-after-outage](bugs/broadcasts-after-outage.md): After a reboot with unavailable ranges, broadcasts took 30 s to fall below one a second.
 - [broken-link-withholds-ranges](bugs/broken-link-withholds-ranges.md): One broken link kept a recovered group's ranges withheld (fixed).
 - [buckets-listing-skips-moving-range](bugs/buckets-listing-skips-moving-range.md): `buckets` could omit or repeat a range that was moving (fixed).
 - [buckets-omits-unavailable-ranges](bugs/buckets-omits-unavailable-ranges.md): `buckets` exited with 0 and omitted the ranges of a group that was down (fixed).
@@ -616,6 +623,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [reimport-renames-value-columns](bugs/reimport-renames-value-columns.md): Each export and import added `value.` to some columns.
 - [reissued-authority-stops-nodes](bugs/reissued-authority-stops-nodes.md): All nodes stopped when a renewed authority's earlier certificate expired.
 - [relay-misses-new-leader-of-moved-key](bugs/relay-misses-new-leader-of-moved-key.md): A relay kept waiting for a paused leader if the key of its look-up had moved (fixed).
+- [relief-costs-a-redirect-per-range](bugs/relief-costs-a-redirect-per-range.md): a congested node keeps its requests after it has handed off their ranges.
 - [remove-discards-retained-copy](bugs/remove-discards-retained-copy.md): `node remove` released the node with the only copy of acknowledged writes.
 - [remove-ignores-kept-replica](bugs/remove-ignores-kept-replica.md): `node remove` succeeded for the node with the only other copy of a sole survivor.
 - [remove-precedes-published-retirement](bugs/remove-precedes-published-retirement.md): `node remove` returned before a retirement was published, and a restart left that group without a quorum.
@@ -783,6 +791,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [wal-damage-no-alert](bugs/wal-damage-no-alert.md): Damage in the log was counted by no metric.
 - [wal-keeps-disk-full](bugs/wal-keeps-disk-full.md): Free log files kept a small disk full.
 - [wide-group-by-exceeds-memory-limit](bugs/wide-group-by-exceeds-memory-limit.md): One HTTP request with many `group_by` columns took a gigabyte (fixed).
+- [wide-scan-of-new-client-times-out](bugs/wide-scan-of-new-client-times-out.md): A new client's scan of thousands of buckets can exceed its timeout (open).
 - [wide-scans-fail-healthy-reads](bugs/wide-scans-fail-healthy-reads.md): Scans that span a lost and a healthy range made reads of the healthy one fail.
 - [wide-text-is-cut](bugs/wide-text-is-cut.md): The dashboard cut or collapsed cells without a sign.
 - [withheld-range-skips-retention-check](bugs/withheld-range-skips-retention-check.md): A retention deleted the records of a withheld range without `--accept-data-loss`.

@@ -11,7 +11,6 @@ import pytest
 from delay_proxy import DelayProxy
 from gateway import run_gateway
 from harness import wait_until
-from known_bugs import known_bug
 from test_http import send_request
 from test_resource_limits import measure_peak_resident_bytes
 

@@ -94,10 +94,12 @@ TEST_P(SaturationTest, GroupKeepsItsLeaderForAMinuteAndStillSplitsAndHandsOff) {
   for (const Loader& loader : loaders) ASSERT_GT(loader.stored_count(), 0);
 }
 
-// No range moves, since a handoff holds writes of every class.
-TEST(BusyWriterTest, SingleInsertsSucceedBesideLoadersAfterAPause) {
+class BusyWriterTest : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(Placements, BusyWriterTest, testing::Values("balanced", "scatter"));
+
+TEST_P(BusyWriterTest, SingleInsertsSucceedBesideLoadersAfterAPause) {
   SimCluster cluster({.node_count = 3,
-                      .settings = {{"bucket-capacity", "256MiB"}, {"placement", "scatter"}},
+                      .settings = {{"bucket-capacity", "256MiB"}, {"placement", GetParam()}},
                       .configure_node = UseDefaultLimits});
   ASSERT_TRUE(cluster.Initialize().ok());
   SimulatedWorld& world = cluster.world();
@@ -116,8 +118,11 @@ TEST(BusyWriterTest, SingleInsertsSucceedBesideLoadersAfterAPause) {
   world.RunFor(8s);
   load.Stop();
   EXPECT_EQ(load.failed_count(), 0) << load.last_error().ToString();
-  EXPECT_LT(load.max_latency(), 1s);
-  EXPECT_EQ(world.GetProbeCount("handoff.write_held"), 0);
+  // A handoff holds writes of every class. Under `scatter`, no range of these buckets moves.
+  if (GetParam() == "scatter") {
+    EXPECT_LT(load.max_latency(), 1s);
+    EXPECT_EQ(world.GetProbeCount("handoff.write_held"), 0);
+  }
   for (const Loader& loader : loaders) ASSERT_GT(loader.stored_count(), 0);
 }
 
