@@ -78,6 +78,8 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [init](init.md): Creating exactly one cluster without a coordinator.
 - [cluster-identity](cluster-identity.md): Binding clients and nodes to their cluster when addresses change.
 - [named-clusters](named-clusters.md): Seeds that carry the cluster id, and the cluster file of `init`.
+- [index-summaries](index-summaries.md): New clients fetch joined owners in small chunks, instead of the index.
+- [round-trip-timeouts](round-trip-timeouts.md): Hedges and timeouts follow measured round trips.
 
 ## Placement and hot routes
 
@@ -117,6 +119,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [block-loads](block-loads.md): Large batches travel, and are stored, as finished blocks.
 - [bulk-loaders](bulk-loaders.md): 256 loaders on limited links, and which of their refusals are inevitable.
 - [overload-cases](overload-cases.md): The loads that broke 0.4.0 on one machine, repeated, with the test of each.
+- [write-limits](write-limits.md): Each kind of write at its stated limits, beside small inserts.
 
 ## Scans
 
@@ -200,13 +203,12 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 
 ### Open, wholly or in part
 
-- [b5-round-exceeds-read-budget](bugs/b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes` (partly fixed).
 - [b6-retries-end-before-timeout](bugs/b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
-- [backlogged-client-refuses-after-recovery](bugs/backlogged-client-refuses-after-recovery.md): A few clients refuse inserts for 3 s after their group has recovered (open).
+- [backlogged-client-refuses-after-recovery](bugs/backlogged-client-refuses-after-recovery.md): A few clients refuse inserts for 3 s after their group has recovered (narrowed).
 - [blocked-port-keeps-leader](bugs/blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them (partly fixed).
 - [bulk-loaders-get-refused](bugs/bulk-loaders-get-refused.md): Many loaders are refused, and reach 70% of the rate of four (open).
 - [changes-miss-after-recovery-or-revert](bugs/changes-miss-after-recovery-or-revert.md): A follower silently diverged after three kinds of loss (narrowed).
-- [concurrent-streams-fail-on-slow-link](bugs/concurrent-streams-fail-on-slow-link.md): Many streams of one client time out together on a slow link (open).
+- [concurrent-streams-fail-on-slow-link](bugs/concurrent-streams-fail-on-slow-link.md): Many streams of one client time out together on a slow link (narrowed).
 - [congested-client-collapses](bugs/congested-client-collapses.md): Writers behind a slow link lost their connections, and writers short of CPU time started slowly.
 - [cut-off-replicas-expire-by-old-period](bugs/cut-off-replicas-expire-by-old-period.md): Replicas behind a partition kept expiring by a replaced period (partly fixed).
 - [cutoff-copy-is-best-effort](bugs/cutoff-copy-is-best-effort.md): The copy before a jump of the cutoff was attempted only once (partly fixed).
@@ -277,6 +279,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [async-locate](bugs/async-locate.md): `AsyncClient.locate` overruns its timeout, and makes `close` skip pending writes.
 - [aws-ca-bundle-keeps-system-trust](bugs/aws-ca-bundle-keeps-system-trust.md): `AWS_CA_BUNDLE` did not end the trust in the system's authorities (fixed).
 - [b11-reboot-needs-flag](bugs/b11-reboot-needs-flag.md): Two pages disagreed on the command after a reboot with one member lost.
+- [b5-round-exceeds-read-budget](bugs/b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes`.
 - [backup-counts-other-files](bugs/backup-counts-other-files.md): A backup that was copied with macOS could not be restored.
 - [backup-fails-with-first-node](bugs/backup-fails-with-first-node.md): A backup failed if the node that it asked for the cluster id was killed at that moment (fixed).
 - [backup-needs-log-space](bugs/backup-needs-log-space.md): `backup` failed on a cluster that could not write its log (fixed).
