@@ -9,7 +9,7 @@
 | A forced recovery lost the replicas with the fastest clock | The loss and all later writes had times below the cursor | A replica whose current clock is below the cursor reports its range as `lost`, and the client then lowers the cursor | `ReportsALossOfReplicasWhoseClockWasAhead` |
 | The same, and no window ran until real time had passed the cursor | The group's clock no longer showed it | A cursor that is over 20 s ahead of the reader's clock stores that clock. Once the reader's clock has reached the cursor, the next window asks for the removals since then | `LostFastClocksTest` |
 
-Lowering the cursor itself to the reader's clock needs no new field, but a reader that is an hour behind would get an hour's records with every poll. Now it gets a removal twice, and only if it has paused for that hour. 0.7.0 refuses a cursor with the new field.
+Lowering the cursor itself to the reader's clock needs no new field, but a reader that is an hour behind would get an hour's records with every poll. Now it gets a removal twice, and only if it has paused for that hour. The cursor [keeps its format](skewed-cursor-refused-by-previous-release.md).
 
 **Remainder:** The reader's clock is ahead too, which `LostFastClocksTest` has as an expected failure. No clock that took part in the earlier window was then right, and the cursor equals one that was taken after the loss. Only a cursor that lists each group's losses could tell, and it would grow with the cluster.
 A first window that is resumed across a reversion is corrected only by the next.

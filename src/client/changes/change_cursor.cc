@@ -12,7 +12,6 @@ namespace {
 constexpr std::string_view kPrefix = "rpc1.";  // Names the format version.
 constexpr int kHasResumeKey = 1;
 constexpr int kHasAllRecords = 2;
-constexpr int kHasReaderTime = 4;
 
 }  // namespace
 
@@ -21,12 +20,11 @@ std::string EncodeCursor(const ChangeCursor& cursor) {
   format::AppendVarint(bytes, ToInteger(cursor.cluster_id));
   format::AppendVarint(bytes, cursor.selection_hash);
   format::AppendVarint(bytes, cursor.min_commit_time);
-  format::AppendVarint(bytes, cursor.lowest_clock);
+  // Compatibility with 0.7.0: it takes `reader_time` for a lowest clock, and repeats one window.
+  format::AppendVarint(bytes, cursor.resume_key ? cursor.lowest_clock : cursor.reader_time);
   bytes.push_back(static_cast<char>((cursor.resume_key ? kHasResumeKey : 0) |
-                                    (cursor.has_all_records ? kHasAllRecords : 0) |
-                                    (cursor.reader_time != 0 ? kHasReaderTime : 0)));
+                                    (cursor.has_all_records ? kHasAllRecords : 0)));
   if (cursor.resume_key) format::AppendSizedBytes(bytes, *cursor.resume_key);
-  if (cursor.reader_time != 0) format::AppendVarint(bytes, cursor.reader_time);
   format::AppendVarint(bytes, ComputeChecksum(bytes));
   return std::string(kPrefix) + absl::WebSafeBase64Escape(bytes);
 }
@@ -40,11 +38,11 @@ Result<ChangeCursor> DecodeCursor(std::string_view text) {
     cursor.cluster_id = ClusterId{reader.ReadVarint()};
     cursor.selection_hash = reader.ReadVarint();
     cursor.min_commit_time = reader.ReadVarint();
-    cursor.lowest_clock = reader.ReadVarint();
+    const CommitTime time = reader.ReadVarint();
     const int flags = reader.ReadByte();
     cursor.has_all_records = (flags & kHasAllRecords) != 0;
     if ((flags & kHasResumeKey) != 0) cursor.resume_key = reader.ReadSizedBytes();
-    if ((flags & kHasReaderTime) != 0) cursor.reader_time = reader.ReadVarint();
+    (cursor.resume_key ? cursor.lowest_clock : cursor.reader_time) = time;
     // The comparison includes the checksum.
     if (EncodeCursor(cursor) == text) return cursor;
   }

@@ -26,6 +26,12 @@ std::vector<KeyRegion> TileRange(const CoverageSet& keys, const KeyRange& range)
   return tiles;
 }
 
+// Until real time has passed the cursor, a recovered group notices that its clock is lower. So a
+// reader whose own clock is behind repeats no removal, unless it pauses for that long.
+bool NeedsEarlierRemovals(const ChangeCursor& cursor, CommitTime wall_time) {
+  return cursor.reader_time != 0 && wall_time + kMaxReaderLagMs >= cursor.min_commit_time;
+}
+
 }  // namespace
 
 WindowState WindowState::MakeRereadState() const {
@@ -36,10 +42,8 @@ WindowState WindowState::MakeRereadState() const {
 
 void WindowState::FillRequest(TimePoint now, wire::WindowRequest& request) const {
   request.set_min_commit_time(cursor_.min_commit_time);
-  // Until real time has passed the cursor, a recovered group notices that its clock is lower. So a
-  // reader whose own clock is behind repeats no removal, unless it pauses for that long.
-  if (reader_time_ + (now - start_time_) / std::chrono::milliseconds(1) + kMaxReaderLagMs >=
-      cursor_.min_commit_time) {
+  const CommitTime elapsed_ms = (now - start_time_) / std::chrono::milliseconds(1);
+  if (NeedsEarlierRemovals(cursor_, reader_time_ + elapsed_ms)) {
     request.set_min_removal_time(cursor_.reader_time);
   }
   request.set_has_all_records(cursor_.has_all_records);
@@ -120,6 +124,9 @@ void WindowState::DropRemovalsBefore(const std::string& bound) {
 ChangeCursor WindowState::GetResumeCursor(std::string resume_key) const {
   ChangeCursor cursor = cursor_;
   cursor.resume_key = std::move(resume_key);
+  // Only a cursor between windows can encode `reader_time`, so the rest repeats records too.
+  if (NeedsEarlierRemovals(cursor_, reader_time_)) cursor.min_commit_time = cursor_.reader_time;
+  cursor.reader_time = 0;
   return cursor;
 }
 

@@ -1,5 +1,6 @@
 #include "client/changes/change_cursor.h"
 
+#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -13,10 +14,11 @@ TEST(ChangeCursorTest, SurvivesEncodingAndDetectsEveryChangedCharacter) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 200; ++round) {
     ChangeCursor cursor{ClusterId{random()}, random(), random() >> (random() % 64)};
-    if (random() % 2 == 0) cursor.reader_time = random() >> (random() % 64);
     if (round % 2 == 0) {
       cursor.resume_key = std::string(random() % 40, static_cast<char>(random()));
       cursor.lowest_clock = random() & kMaxCommitTime;
+    } else if (random() % 2 == 0) {
+      cursor.reader_time = random() & kMaxCommitTime;
     }
     cursor.has_all_records = round % 3 == 0;
     const std::string text = EncodeCursor(cursor);
@@ -31,6 +33,19 @@ TEST(ChangeCursorTest, SurvivesEncodingAndDetectsEveryChangedCharacter) {
 }
 
 // Saved cursors depend on these values.
+// 0.7.0 refuses a cursor with another field or flag.
+TEST(ChangeCursorTest, ReaderTimeNeedsNoFurtherField) {
+  const ChangeCursor cursor{.min_commit_time = 1 << 30, .reader_time = 1 << 29};
+  const ChangeCursor resumed{.min_commit_time = 1 << 30, .resume_key = "", .lowest_clock = 1 << 29};
+  constexpr std::size_t kFlagsOffset = 12;
+  std::string bytes;
+  std::string resumed_bytes;
+  ASSERT_TRUE(absl::WebSafeBase64Unescape(EncodeCursor(cursor).substr(5), &bytes));
+  ASSERT_TRUE(absl::WebSafeBase64Unescape(EncodeCursor(resumed).substr(5), &resumed_bytes));
+  EXPECT_EQ(bytes.substr(0, kFlagsOffset), resumed_bytes.substr(0, kFlagsOffset));
+  EXPECT_EQ(bytes.at(kFlagsOffset), 0);
+}
+
 TEST(ChangeCursorTest, ShardsOfKeysAreFixed) {
   const auto find_shard = [](std::string_view key) {
     std::vector<std::uint32_t> indexes;
