@@ -13,6 +13,7 @@ A key under an exact erasure is a conflict. After about 20 erasures a bucket joi
 
 **Cost.** The merge reads each range of the live cluster from its first missing key on, and needs a cluster version of at least 0.7.
 
-**Limits.** A restore without a base brings back erased keys, like that of any backup. A recovery under the cluster version 0.6 started no clock. An erasure during the merge races with it.
+**Limits.** A restore without a base brings back erased keys, like that of any backup. A recovery under the cluster version 0.6 started no clock. An erasure during the merge races with it, and one [by time](merge-revives-records-erased-by-time.md) leaves no trace.
+A base that 0.7.0 salvaged has no clock, so earlier erasures count as possible ones until it is salvaged again.
 
 **Tests.** `MissedSuccessorTest.MergeFindsTheErasuresSinceTheRecovery`, `test_merge_revives_no_key_that_the_recovered_cluster_has_erased`. They replace an expected failure that ran no recovery.

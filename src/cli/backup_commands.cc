@@ -130,7 +130,8 @@ Status ReportMerge(Client& client, const MergeSummary& summary, bool skips_possi
   if (summary.possibly_erased_count > 0 && !skips_possibly_erased) {
     remainders.push_back(fmt::format(
         "{} records were not inserted, because the cluster has erased many keys around them since "
-        "the recovery, and possibly these; repeat the command with --lost-records restore or skip",
+        "the recovery, and possibly these; repeat the command with --lost-records restore or skip. "
+        "If 0.7.0 salvaged the base, salvage it again, since older erasures count too",
         summary.possibly_erased_count));
   }
   for (const KeyRegion& region : summary.skipped_regions) {

@@ -12,6 +12,7 @@ import pytest
 from format_fixture import FIXTURE_DIRECTORY, make_expected_records
 from harness import wait_until
 from harness.cluster import get_binary_path
+from known_bugs import known_bug
 from previous_release import get_previous_binary_path, restart_with_binary, use_binary
 from record_files import import_records, make_records, scan_records
 
@@ -200,6 +201,24 @@ def test_merge_revives_no_key_that_the_recovered_cluster_has_erased(cluster, tmp
 
     assert merge("--overwrite") == merge("--lost-records", "skip") == ["a-missed", "old"]
     assert merge("--lost-records", "restore") == ["a-missed", "m-enclosed", "old"]
+
+
+def test_merge_revives_no_record_of_a_day_that_was_erased_by_time(cluster, tmp_path):
+    cluster.wait_until_groups_are_founded()
+    cluster.run_command("put", "old", "value")
+    cluster.run_command("verify")
+    survivor, *lost_nodes = cluster.nodes
+    survivor.kill()
+    cluster.run_command("put", "R17/2027-01-08T06:00:00.000000Z/P1", "value")
+    for node in lost_nodes:
+        node.kill()
+    recover_from_survivor(cluster, lost_nodes, survivor)
+    cluster.run_command("erase-range", "--route", "R17", "--since", "2027-01-08T00:00:00Z",
+                        "--until", "2027-01-09T00:00:00Z")
+    assert merge_backups(cluster, salvage_backups(lost_nodes[0].data_directory, tmp_path / "lost"),
+                         salvage_backups(survivor.data_directory, tmp_path / "base")) in (0, 1)
+    with known_bug("merge-revives-records-erased-by-time"):
+        assert scan_records(cluster, "--prefix", "R17/") == []
 
 
 def test_merge_skips_the_records_that_the_base_could_not_read(cluster, tmp_path):
