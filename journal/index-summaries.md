@@ -33,7 +33,34 @@ An index of under 32 pages has no summaries: its one section is as small, and sm
 
 ## Measurements
 
-RESULTS
+32 nodes on three CPUs, with 270,000 to 340,000 buckets. The fresh layout had under 700 handoffs, and the aged one 126,000 to 136,000. Builds and CI kept the machine's other CPUs busy, so CPU time varied widely.
+The failures include the timeouts that follow round trips, which landed at the same time.
+
+| | 0.7.0 | Fresh | Aged |
+|---|---|---|---|
+| Writer of 20 routes: KB (requests) | 619 (16) | 19 (1.2) | 23 to 27 (9 to 13) |
+| Any route, 320 inserts | 2,833 (85) | 19 (1.2) | 3,088 (85, on one connection) |
+| Dispatcher's scans 351 to 950 that were forwarded | 4% | 0.0% | 0.06% |
+| Failed inserts of 2,400 new writers at 10,000 a second, % | 92 | 0; 0; 0 | 0; 4.4; 1.1; 16; 0.8; 0.4 |
+| The same writers on 2,000 buckets | 0 | 0; 0 | 0; 0 |
+| With TLS | | 19; 37; 48; 58; 43 | 85; 48 |
+| With TLS on 2,000 buckets | | 17 | 16 |
+
+The first two fresh TLS runs and both aged ones precede the first change below, and that aged cluster was still saturated by its splits. On the fresh layout, 14,000 inserts a second failed none either.
+Real nodes of 0.7.0, a mixed cluster and a finalized one each served old and new clients without a failure.
+
+- **The first two requests go to the sender of the route table,** whose connection is open. In three alternating pairs with TLS, 48, 58 and 43% failed against 79, 86 and 48%.
+- **A group refreshes at most four pages a second.** On the aged layout each group has buckets in most pages, and the idle nodes sent 6,700 index messages a second, now 1,000 to 1,300. A failed connection to a holder restores the short period.
+
+A client with one or two requests fetches nothing, as before.
+
+## What remains
+
+- **TLS.** 2,400 clients open six connections each, and libcrypto alone took a fifth of the saturated CPUs. The small set of routes fails too, so the index is not the main limit.
+  In one run in which CI took half of the nodes' CPU time, 94 to 100% failed on both sets. Most clients then opened about 20 connections and never got a route table, so handshakes appear to sustain that overload.
+- **The aged layout** costs a writer one request for each route, 12 beside its 33 inserts, on nodes that the small set already saturates. All its tails have 3 MB, so only a larger reply would save those requests.
+- A summary whose bounds change is rebuilt, and is unavailable meanwhile. One dispatcher run right after a load had a quarter of its scans forwarded for 5 s, perhaps for that reason.
+- A relay that remembers a former owner refuses a write whose joined entry has a lower epoch, which costs that client two round trips. This was not measured.
 
 ## Wrong guesses
 
