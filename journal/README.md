@@ -213,7 +213,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [cut-off-replicas-expire-by-old-period](bugs/cut-off-replicas-expire-by-old-period.md): Replicas behind a partition kept expiring by a replaced period (partly fixed).
 - [cutoff-copy-is-best-effort](bugs/cutoff-copy-is-best-effort.md): The copy before a jump of the cutoff was attempted only once (partly fixed).
 - [dead-node-lease-gaps](bugs/dead-node-lease-gaps.md): Dead nodes can outlast the wait for their leases (narrowed).
-- [dispatcher-scans-stay-forwarded](bugs/dispatcher-scans-stay-forwarded.md): With 320,000 buckets, 4% of a running dispatcher's scans are forwarded (open).
 - [empty-nodes-at-new-addresses-lose-writes](bugs/empty-nodes-at-new-addresses-lose-writes.md): Volumes that return in place of empty nodes at new addresses lack the writes since (narrowed).
 - [existing-buckets-exceed-memory](bugs/existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
 - [expired-write-lands-after-pause](bugs/expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
@@ -231,12 +230,10 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k7-restored-witness](bugs/k7-restored-witness.md): A node whose disk and witness are rolled back together counts as verified (partly fixed).
 - [k9-second-init-on-wiped-seeds](bugs/k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (partly fixed).
 - [load-moves-later-than-0.6.0](bugs/load-moves-later-than-0.6.0.md): a slow machine with an average load keeps its ranges for a minute (open).
-- [lost-publication-hides-range](bugs/lost-publication-hides-range.md): A range could not be found for up to 60 s after a lost publication.
-- [lost-range-blocks-healthy-writes](bugs/lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
 - [many-buckets-stall-event-loop](bugs/many-buckets-stall-event-loop.md): A checkpoint holds its event loop in proportion to the buckets (narrowed).
+- [merge-revives-records-erased-by-time](bugs/merge-revives-records-erased-by-time.md): A merge inserts missed records of an interval that was erased by time (open).
 - [missed-retirement-stops-recovered-group](bugs/missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
 - [new-clients-collapse-on-many-buckets](bugs/new-clients-collapse-on-many-buckets.md): New writers fail three quarters of their inserts on 325,000 buckets (open).
-- [new-writer-downloads-index](bugs/new-writer-downloads-index.md): A new writer of 20 routes downloads 619 KB of index to find 3 KB of descriptors (open).
 - [owner-check-skips-keys-behind-lost-key](bugs/owner-check-skips-keys-behind-lost-key.md): A batch with one unavailable key fails for its available keys, if a survivor is outdated (open).
 - [plain-dead-needs-flag-after-restart](bugs/plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
 - [range-erasure-ignores-owner-check](bugs/range-erasure-ignores-owner-check.md): A range erasure through an outdated survivor waits for the unavailable group (open).
@@ -247,16 +244,14 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [retention-unconfirmed-in-outage](bugs/retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
 - [reverted-disks-drop-backed-up-records](bugs/reverted-disks-drop-backed-up-records.md): After a reversion of all disks, an increment silently dropped records (narrowed).
 - [scan-burst-fails-requests](bugs/scan-burst-fails-requests.md): A client's burst of large scans failed its small ones before their timeout (narrowed).
-- [scan-misses-sustain-collapse](bugs/scan-misses-sustain-collapse.md): After a pause of 3 s, most scans fail for over a minute at a load that succeeded before it (open).
-- [shrink-fails-idle-clients](bugs/shrink-fails-idle-clients.md): After a large shrink, an idle client's first read can spend its timeout on powered-off machines (open).
 - [slow-link-streams-fail](bugs/slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).
-- [slow-nodes-multiply-lookups](bugs/slow-nodes-multiply-lookups.md): At a round trip of 200 ms, a new client's insert causes 32 forwards (open).
 - [slow-replicas-saturate-group](bugs/slow-replicas-saturate-group.md): slow machines keep a busy group (partly fixed).
 - [slow-voter-blocks-reboot](bugs/slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election (partly fixed).
 - [snapshot-waits-for-paused-source](bugs/snapshot-waits-for-paused-source.md): A group was unavailable for 8 s if its leader hung while it sent a snapshot (partly fixed).
 - [twice-confirmed-old-disk-discards-new-writes](bugs/twice-confirmed-old-disk-discards-new-writes.md): A machine from before a wrong `confirm-disks` could be elected, and displace the writes since (open).
 - [two-damaged-blocks-never-heal](bugs/two-damaged-blocks-never-heal.md): Damage on two replicas stays if the intact third one needs a snapshot (partly fixed).
 - [unrepairable-block-stops-writes](bugs/unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again (partly fixed).
+- [wide-scan-of-new-client-times-out](bugs/wide-scan-of-new-client-times-out.md): A new client's scan of thousands of buckets can exceed its timeout (open).
 
 ### Closed
 
@@ -368,6 +363,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [denied-batch-holds-credits](bugs/denied-batch-holds-credits.md): Forbidden batches held the credits of authorized clients.
 - [denied-batch-stores-its-inserts](bugs/denied-batch-stores-its-inserts.md): A batch outside a client's role stored most of its inserts (fixed).
 - [disk-alert-after-refusals](bugs/disk-alert-after-refusals.md): `RpstoreDiskFillsSoon` stays silent while a slowly filling disk stops all writes.
+- [dispatcher-scans-stay-forwarded](bugs/dispatcher-scans-stay-forwarded.md): With 320,000 buckets, 4% of a running dispatcher's scans are forwarded.
 - [distant-client-keeps-dropped-connections](bugs/distant-client-keeps-dropped-connections.md): A distant TLS client failed after a firewall had forgotten its connections (fixed).
 - [download-differs-from-page](bugs/download-differs-from-page.md): The dashboard's download had other rows than the page.
 - [download-escapes-bytes](bugs/download-escapes-bytes.md): The dashboard's CSV had `\xNN` where the API's has the byte.
@@ -525,7 +521,9 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [lost-founder-leaves-stuck-group](bugs/lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
 - [lost-interval-hides-erasure](bugs/lost-interval-hides-erasure.md): A backup chain missed an erasure that followed a repair (fixed).
 - [lost-key-fails-shared-lookup](bugs/lost-key-fails-shared-lookup.md): The look-up of a lost key failed the writes that shared it.
+- [lost-publication-hides-range](bugs/lost-publication-hides-range.md): A range could not be found for up to 60 s after a lost publication.
 - [lost-range-blocks-former-owner](bugs/lost-range-blocks-former-owner.md): Writes to a lost range failed the same client's writes to the range's former owner.
+- [lost-range-blocks-healthy-writes](bugs/lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges.
 - [lost-thread-blocks-recovery](bugs/lost-thread-blocks-recovery.md): The lost event loop of a running node could not be declared dead.
 - [many-versions-exceed-frame](bugs/many-versions-exceed-frame.md): The reply for a key with many large stored versions exceeded a frame.
 - [merge-erases-records-that-copy-expired](bugs/merge-erases-records-that-copy-expired.md): `restore --base --overwrite` erased records that the copy had only expired.
@@ -540,6 +538,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [multiline-cell-lines-become-records](bugs/multiline-cell-lines-become-records.md): `--skip-invalid` stored the lines of a valid quoted cell as records.
 - [new-commands-fail-on-old-seed](bugs/new-commands-fail-on-old-seed.md): In a mixed cluster, new operator commands failed at random.
 - [new-threads-join-other-cluster](bugs/new-threads-join-other-cluster.md): New event loops joined another cluster at outdated `--join` addresses.
+- [new-writer-downloads-index](bugs/new-writer-downloads-index.md): A new writer of 20 routes downloads 619 KB of index to find 3 KB of descriptors.
 - [newest-first-sorts-by-key](bugs/newest-first-sorts-by-key.md): "Newest first" gave the last keys of several routes.
 - [next-page-exceeds-header-limit](bugs/next-page-exceeds-header-limit.md): An HTTP scan returned a `next` that every node refused (fixed).
 - [night-after-clock-change](bugs/night-after-clock-change.md): A night from 22:00 to 02:00 was refused on the day of a clock change.
@@ -694,6 +693,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [salvage-needs-symbolic-links](bugs/salvage-needs-symbolic-links.md): `salvage` reported intact copies as corrupt if `--output` had no symbolic links.
 - [saturated-nodes-exchange-leaderships](bugs/saturated-nodes-exchange-leaderships.md): equally saturated nodes transfer leaderships.
 - [scan-ignores-failed-close](bugs/scan-ignores-failed-close.md): `scan > FILE` exited with 0 after an error that only `close` reports (fixed).
+- [scan-misses-sustain-collapse](bugs/scan-misses-sustain-collapse.md): After a pause of 3 s, most scans fail for over a minute at a load that succeeded before it.
 - [scan-parts-exceed-frame](bugs/scan-parts-exceed-frame.md): A scan's reply exceeded a frame if its parts had large versions or long bounds.
 - [scrubber-rate-divided](bugs/scrubber-rate-divided.md): The scrubber ran at a sixth of its rate if one group had a node's data.
 - [scrubber-reads-page-cache](bugs/scrubber-reads-page-cache.md): The scrubber checked the page cache, and missed damage on the disk.
@@ -707,9 +707,11 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [separator-count-overflow](bugs/separator-count-overflow.md): A value with thousands of separators overflowed a signed counter.
 - [sharded-restore-of-expired-succeeds](bugs/sharded-restore-of-expired-succeeds.md): `restore --shard` exited with 0 although every record had expired (fixed).
 - [shared-witness](bugs/shared-witness.md): Two copies of a data directory on one machine share a witness (fixed).
+- [shrink-fails-idle-clients](bugs/shrink-fails-idle-clients.md): After a large shrink, an idle client's first read can spend its timeout on powered-off machines.
 - [sighup-ends-node](bugs/sighup-ends-node.md): SIGHUP ended a node, and systemd would not restart it.
 - [signal-discards-rows-after-stray-quote](bugs/signal-discards-rows-after-stray-quote.md): A signal discarded the rows after a stray quote.
 - [signal-handler-write-is-overwritten](bugs/signal-handler-write-is-overwritten.md): An interrupted Python write overwrote the signal handler's later write (fixed).
+- [skewed-cursor-refused-by-previous-release](bugs/skewed-cursor-refused-by-previous-release.md): 0.7.0 refused the cursor of a reader whose clock was behind (fixed).
 - [skip-invalid-hides-wrong-cluster](bugs/skip-invalid-hides-wrong-cluster.md): `import --skip-invalid` exited 0 with nothing stored if the cluster id was wrong.
 - [slow-chunked-upload-closed](bugs/slow-chunked-upload-closed.md): A chunked HTTP upload was cut off after 30 s despite progress (fixed).
 - [slow-client-clock-no-failover](bugs/slow-client-clock-no-failover.md): A client's wrong clock disabled the failover of its first write.
@@ -721,6 +723,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [slow-link-prevents-election](bugs/slow-link-prevents-election.md): Two survivors never kept a leader at a round trip of 500 ms.
 - [slow-link-reads-fail](bugs/slow-link-reads-fail.md): On a slow client link, duplicate requests made reads fail.
 - [slow-name-never-connects](bugs/slow-name-never-connects.md): A name with several addresses never connected if a connection took over 900 ms.
+- [slow-nodes-multiply-lookups](bugs/slow-nodes-multiply-lookups.md): At a round trip of 200 ms, a new client's insert causes 32 forwards.
 - [slow-query-consumers-block-reads](bugs/slow-query-consumers-block-reads.md): Four slow `QueryStreamAsync` consumers failed the client's other scans (fixed).
 - [slow-recovery-after-partition](bugs/slow-recovery-after-partition.md): A busy cluster failed writes for over 6 s after a partition had healed.
 - [slow-run-replaces-newer-point](bugs/slow-run-replaces-newer-point.md): A slow backup became the newest point, without the records of later ones (fixed).
@@ -794,7 +797,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [wal-damage-no-alert](bugs/wal-damage-no-alert.md): Damage in the log was counted by no metric.
 - [wal-keeps-disk-full](bugs/wal-keeps-disk-full.md): Free log files kept a small disk full.
 - [wide-group-by-exceeds-memory-limit](bugs/wide-group-by-exceeds-memory-limit.md): One HTTP request with many `group_by` columns took a gigabyte (fixed).
-- [wide-scan-of-new-client-times-out](bugs/wide-scan-of-new-client-times-out.md): A new client's scan of thousands of buckets can exceed its timeout (open).
 - [wide-scans-fail-healthy-reads](bugs/wide-scans-fail-healthy-reads.md): Scans that span a lost and a healthy range made reads of the healthy one fail.
 - [wide-text-is-cut](bugs/wide-text-is-cut.md): The dashboard cut or collapsed cells without a sign.
 - [withheld-range-skips-retention-check](bugs/withheld-range-skips-retention-check.md): A retention deleted the records of a withheld range without `--accept-data-loss`.
