@@ -61,7 +61,7 @@ class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
   // nodes in id order is reached through its first, so all collections use the same connections.
   std::map<NodeId, const Peer*> SelectFirstRelays(
       const std::map<NodeId, wire::NodeReportRequest>& requests) const {
-    if (requests.size() <= kMaxNewConnections || timeout_ <= 2 * kRelayInterval) return {};
+    if (requests.size() <= kMaxNewConnections) return {};
     const auto& nodes = context_.membership.nodes();
     const auto run_length = static_cast<std::size_t>(std::sqrt(nodes.size()));
     std::map<NodeId, const Peer*> relays;

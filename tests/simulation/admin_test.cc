@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster_report/cluster_report.h"
+#include "cluster_report/report_collection.h"
 #include "protocol/json_bytes.h"
 #include "routing/wire_conversion.h"
 #include "simulation/harness/sim_cluster.h"
@@ -167,6 +168,15 @@ TEST_F(AdminTest, StatusOfALargeClusterOpensFewConnectionsAndOutlastsASilentRela
   const Transport& transport = cluster_->node(collector)->context().transport;
   const std::uint64_t connection_count = transport.GetStats().open_connections;
 
+  std::map<NodeId, wire::NodeReportRequest> requests;
+  for (const auto& [id, index] : indexes) requests[id] = {};
+  const auto reports =
+      AwaitResult<std::map<NodeId, wire::NodeReport>>(cluster_->world(), [&](auto done) {
+        // The timeout of a first retry.
+        CollectReports(cluster_->node(collector)->context(), requests, done,
+                       std::chrono::milliseconds(250));
+      });
+  EXPECT_EQ(reports.size(), kNodeCount);
   EXPECT_EQ(RunCommand("status")["nodes_up"], kNodeCount);
   EXPECT_LE(transport.GetStats().open_connections, connection_count + 20);
 
