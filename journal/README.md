@@ -182,6 +182,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [one-machine-results](one-machine-results.md): Every one-machine figure of 0.4.0, and its comparison with 0.5.0.
 - [cost-of-fixes](cost-of-fixes.md): The speed of 0.6.0 against 0.5.0.
 - [cost-of-0.7.0](cost-of-0.7.0.md): The speed of 0.7.0 against 0.6.0.
+- [cost-of-0.8.0](cost-of-0.8.0.md): Failover, overload and the whole load against 0.7.0; why saturated nodes vary; the insert p99.
 - [results-of-0.7.0](results-of-0.7.0.md): The one-machine runs for the release of 0.7.0, with the other databases.
 - [fleet](fleet.md): What the first runs on separate machines showed.
 - [fleet-early-results](fleet-early-results.md): Their tables, up to 0.4.0, with plots for [10](fleet-10.svg), [240](fleet-240.svg) and [600](fleet-600.svg) servers.

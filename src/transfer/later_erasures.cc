@@ -16,6 +16,8 @@ LaterErasureFinder::LaterErasureFinder(const SalvageOrigin& base, std::string en
       read_window_(std::move(read_window)) {
   CoverageSet keys;
   for (const KeyRegion& region : base.regions) keys.Add(region.range);
+  // The cluster has the same damage, and a window reads all records of a recovered range.
+  for (const KeyRegion& region : base.unreadable_regions) keys.Remove(region.range);
   base_ranges_ = keys.ListCovered(KeyRange::All());
 }
 
@@ -23,8 +25,8 @@ Result<LaterErasure> LaterErasureFinder::FindErasure(const std::string& key) {
   const KeyRegion region{KeyRange::ForKey(key), SlotMask::ForKey(key)};
   if (key >= read_end_) {
     const auto owned = std::ranges::upper_bound(base_ranges_, key, {}, &KeyRange::high);
-    const KeyRange range{
-        key, std::min(end_key_, owned == base_ranges_.end() ? region.range.high : owned->high)};
+    const bool is_readable = owned != base_ranges_.end() && owned->Contains(key);
+    const KeyRange range{key, std::min(end_key_, is_readable ? owned->high : region.range.high)};
     if (const Status status = ReadErasures(range); !status.ok()) {
       return MakeError(status.AddContext("cannot read the erasures since the recovery"));
     }

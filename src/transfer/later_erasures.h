@@ -29,8 +29,8 @@ class LaterErasureFinder {
   // Reads nothing at or beyond `end_key`.
   LaterErasureFinder(const SalvageOrigin& base, std::string end_key, WindowReader read_window);
 
-  // Keys must come in ascending order. The first one in each range of the base reads the rest of
-  // that range.
+  // Keys must come in ascending order. The first one in each readable range of the base reads the
+  // rest of that range. Any other key is read alone.
   Result<LaterErasure> FindErasure(const std::string& key);
 
  private:
