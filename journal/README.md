@@ -196,6 +196,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [simulator-watchdog](simulator-watchdog.md): Ending a seed whose simulated time has stopped, and the heavy seeds that a CPU limit failed.
 - [fleet-of-0.7.0](fleet-of-0.7.0.md): The cold start, sharded backups and the real size on the release's last builds.
 - [fleet-of-0.8.0](fleet-of-0.8.0.md): The main job at the real size, after the work on look-ups and the index.
+- [fleet-of-0.8.0-metrics](fleet-of-0.8.0-metrics.md): Its message counts and moves, by interval.
 - [fleet-model](fleet-model.md): Reproducing the fleet's overloads in the simulator.
 
 ## Bugs
@@ -234,7 +235,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [many-buckets-stall-event-loop](bugs/many-buckets-stall-event-loop.md): A checkpoint holds its event loop in proportion to the buckets (narrowed).
 - [merge-revives-records-erased-by-time](bugs/merge-revives-records-erased-by-time.md): A merge inserts missed records of an interval that was erased by time (open).
 - [missed-retirement-stops-recovered-group](bugs/missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
-- [new-clients-collapse-on-many-buckets](bugs/new-clients-collapse-on-many-buckets.md): New writers fail three quarters of their inserts on 325,000 buckets (open).
+- [new-clients-collapse-on-many-buckets](bugs/new-clients-collapse-on-many-buckets.md): New writers fail three quarters of their inserts on 325,000 buckets (narrowed).
 - [owner-check-skips-keys-behind-lost-key](bugs/owner-check-skips-keys-behind-lost-key.md): A batch with one unavailable key fails for its available keys, if a survivor is outdated (open).
 - [plain-dead-needs-flag-after-restart](bugs/plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
 - [range-erasure-ignores-owner-check](bugs/range-erasure-ignores-owner-check.md): A range erasure through an outdated survivor waits for the unavailable group (open).
@@ -249,6 +250,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [slow-replicas-saturate-group](bugs/slow-replicas-saturate-group.md): slow machines keep a busy group (partly fixed).
 - [slow-voter-blocks-reboot](bugs/slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election (partly fixed).
 - [snapshot-waits-for-paused-source](bugs/snapshot-waits-for-paused-source.md): A group was unavailable for 8 s if its leader hung while it sent a snapshot (partly fixed).
+- [status-opens-connection-to-every-node](bugs/status-opens-connection-to-every-node.md): One node makes a TLS handshake with every event loop for each report.
 - [twice-confirmed-old-disk-discards-new-writes](bugs/twice-confirmed-old-disk-discards-new-writes.md): A machine from before a wrong `confirm-disks` could be elected, and displace the writes since (open).
 - [two-damaged-blocks-never-heal](bugs/two-damaged-blocks-never-heal.md): Damage on two replicas stays if the intact third one needs a snapshot (partly fixed).
 - [unrepairable-block-stops-writes](bugs/unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again (partly fixed).
@@ -528,6 +530,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [lost-thread-blocks-recovery](bugs/lost-thread-blocks-recovery.md): The lost event loop of a running node could not be declared dead.
 - [many-versions-exceed-frame](bugs/many-versions-exceed-frame.md): The reply for a key with many large stored versions exceeded a frame.
 - [merge-erases-records-that-copy-expired](bugs/merge-erases-records-that-copy-expired.md): `restore --base --overwrite` erased records that the copy had only expired.
+- [merge-fails-on-damaged-base](bugs/merge-fails-on-damaged-base.md): A merge restored nothing if the recovery's survivor had a damaged block.
 - [merge-runbook-skips-readable-copy](bugs/merge-runbook-skips-readable-copy.md): The merge exited with 0 although another dead disk could read the missing records.
 - [merge-undoes-later-erasures](bugs/merge-undoes-later-erasures.md): `restore --base` brought back erased keys, and the runbook skipped a recovery's writes (fixed).
 - [merge-undoes-uncommitted-base-writes](bugs/merge-undoes-uncommitted-base-writes.md): `restore --base` undid writes that only the base had logged.
@@ -740,7 +743,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [stale-routes-replace-contacts](bugs/stale-routes-replace-contacts.md): In an outage, a client replaced its live contacts with departed nodes.
 - [status-hides-ownerless-ranges](bugs/status-hides-ownerless-ranges.md): `status` reported a healthy cluster while ranges had no owner.
 - [status-lists-moved-ranges-as-unavailable](bugs/status-lists-moved-ranges-as-unavailable.md): `status` listed available ranges as unavailable.
-- [status-opens-connection-to-every-node](bugs/status-opens-connection-to-every-node.md): One node makes a TLS handshake with every event loop for each report.
 - [stop-after-drain-expires-leases](bugs/stop-after-drain-expires-leases.md): Stopping two drained nodes of a cluster of three left active ones without leases.
 - [stop-after-drain-orphans-group](bugs/stop-after-drain-orphans-group.md): Stopping nodes when `node drain` or `node remove` returned orphaned a group.
 - [stop-token-ignored-before-binding](bugs/stop-token-ignored-before-binding.md): A stopped scan of a new client waited for its timeout.
