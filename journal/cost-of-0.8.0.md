@@ -1,6 +1,6 @@
 # What the fixes of 0.8.0 cost in speed
 
-**No cost was resolved in a failover, an overload or the whole load.** Saturated nodes store more than 0.6.0 under steady traffic, but less while the hot routes change quickly, and the whole load's insert p99 still misses 100 ms.
+**No cost was resolved in a failover, an overload or the whole load,** but three runs resolve little, and the whole load's insert p99 may have risen. Saturated nodes store more than 0.6.0 under steady traffic, but less while the hot routes change quickly, and the whole load's insert p99 still misses 100 ms.
 
 All runs are model-run, of release builds (`make`), on 32-vCPU AMD EPYC virtual machines that ran nothing else, one machine per series. Two builds alternate, and values are in run order.
 Times are in ms. The *host's delay* is the time that all virtual CPUs together waited for the host in one run of all three commands. The last two ran at the same time, on separate cores.
@@ -54,7 +54,33 @@ e136b003 has the timeouts that follow the round trip, the index summaries, the r
 | Highest scan p99 of those phases and the returns | **57**, 30, 22 | 35, 42, 47 |
 | Goodput, thousands/s: 240,000 offered; five times the capacity | 77, 81, 87; 65, 79, 84 | 85, 81, 95; 68, 70, 91 |
 
-The longest write after a node's kill was higher in all three pairs.
+The longest write after a node's kill was higher in all three pairs. The next series did not repeat that.
+
+379efc79 has the later fixes too. Each run ended with a preload of 50 million records into 16 one-core nodes, from six processes. **The host took a fifth to a third of the CPU time in the first pair, and both builds failed.**
+2f45b45c's whole load failed requests and its figures were lost, its failover script aborted, its preload exceeded 48 s, and its goodput was 37 and 49. 379efc79 failed 2.3 million requests of the whole load and 20,257 around the node's kill, preloaded in 25.5 s, and had a goodput of 64 in both steps.
+The host's delay was 1,910 and 1,033 s. The other two pairs:
+
+| | 2f45b45c | 379efc79 |
+|---|---|---|
+| Host's delay, s | 20, 12 | 42, 24 |
+| Whole load: p99 of the smallest scans | 13, 12 | 13, 15 |
+| Of the largest | 43, 27 | 35, 39 |
+| Insert p50; p99 | 78, 54; 257, 139 | 74, 77; 262, 313 |
+| Cores of the servers; of the generator | 12.3, 11.7; 14.3, 14.7 | 12.1, 12.1; 14.8, 14.7 |
+| A node is killed: longest write; insert p99 | 406, 145; 110, 50 | 208, 226; 55, 112 |
+| Paused | 437, 422; 278, 284 | 421, 432; 262, 257 |
+| A zone is killed | 434, 351; 169, 166 | 476, 328; 219, 134 |
+| Paused | 741, 702; 405, 374 | 701, 576; 397, 397 |
+| It resumes | 494, 369; 145, 92 | 342, 300; 131, 86 |
+| Highest scan p99 of those phases and the returns | 25, 18 | 35, 39 |
+| Goodput, thousands/s: 240,000 offered; five times the capacity | 75, 93; 72, 110 | 78, 84; 82, 106 |
+| Preload: seconds; server CPU seconds | 22.4, 20.1; 103, 91 | 17.8, 20.5; 87, 83 |
+| Its MB handed off; compacted | 611, 509; 2,694, 2,347 | 318, 277; 1,544, 1,287 |
+
+No request failed outside the overload. Two figures may have become worse, and no commit was sought for either:
+
+- **The whole load's insert p99** was 262, 313 and 405 in the later builds' runs with a host's delay under 45 s, against 139 to 590, with a median of 247, in seven such runs of 2f45b45c.
+- **The highest scan p99 around a zone's pause** was 35 to 47 in five runs of the later builds, against 18 to 30 in seven of eight runs of 2f45b45c. Each is the p99 of about 3,000 scans.
 
 ## Saturated nodes
 
