@@ -9,7 +9,7 @@
 ## The main job
 
 More than 500 machines were refused, so 408 one-core servers ran 68% of the design's load on 2e0c5727, once, with TLS and the plain release build. Of 92 client machines, the 17 fastest were dispatchers, 69 writers, and the six slowest were left out.
-0.7.0 ran on other machines, and its `any-route` figures are of data in memory and without warm paths. **The hosts were quieter now, as the probe shows, so only part of each gain is rpstore's.** All figures are model-run, and times are in ms.
+0.7.0 ran on other machines, and its `any-route` figures are of data in memory and without warm paths. **The hosts were quieter now, as the probe shows, so not all of each gain is rpstore's.** All figures are model-run, and times are in ms.
 
 | | Target | `depots`: 0.7.0 | Now | `any-route`: 0.7.0 | Now |
 |---|---|---|---|---|---|
@@ -54,7 +54,7 @@ Its tail is spread, so its scans wait for the slowest of several busy groups. In
 | Loading 27.9 billion records | 819 / 825 / 852 |
 | Read-back | 5.2 / 6.5 / 12 |
 
-**The load took 852 s, against 501 s with 0.7.0.** The cause is unknown: the machines, their file systems and the rules that keep nodes even all differ. The fullest node then had 1.10 times the mean data.
+**The load took 852 s, against 501 s with 0.7.0.** The cause is unknown: the machines, their file systems and the rules that keep nodes even all differ. On 16 nodes of one machine, [those rules did not slow a preload](cost-of-0.8.0.md). The fullest node then had 1.10 times the mean data.
 The scenario had allowed 640 s, so the benchmark's own script was restarted twice during the load with a longer limit, while servers and loaders kept running. The first restart made all of them reload their TLS files.
 
 ## What stands in the way
