@@ -62,15 +62,19 @@ void Summary::ReplacePage(const wire::PackedPage& page, Timestamp history_cutoff
   recent_chunks_.ErasePages(affected);
   std::string low = affected.low;
   std::size_t entry_count = 0;
-  for (const BucketDescriptor& entry : entries) {
+  std::vector<BucketDescriptor> chunk_entries;  // Also those that began in an earlier chunk.
+  for (BucketDescriptor& entry : entries) {
     if (entry.range.low > low &&
         (entry_count >= kMaxEntriesPerChunk || IsChunkBound(entry.range.low))) {
-      InsertChunk({std::exchange(low, entry.range.low), entry.range.low}, entries, history_cutoff);
+      InsertChunk({std::exchange(low, entry.range.low), entry.range.low}, chunk_entries,
+                  history_cutoff);
+      std::erase_if(chunk_entries, [&low](const auto& other) { return other.range.high <= low; });
       entry_count = 0;
     }
     ++entry_count;
+    chunk_entries.push_back(std::move(entry));
   }
-  InsertChunk({low, affected.high}, entries, history_cutoff);
+  InsertChunk({low, affected.high}, chunk_entries, history_cutoff);
 }
 
 void Summary::InsertChunk(const KeyRange& range, std::span<const BucketDescriptor> entries,
